@@ -36,13 +36,6 @@ A model that checked recorded histories then showed that this was not enough:
 
 ## Cost
 
-Log format 3, which earlier releases cannot read. Up to 768 KiB of shared memory per sending client and worker. A datagram that was lost in the
-250 ms before its daemon crashed can lack a row.
+Log format 3, which earlier releases cannot read. Up to 768 KiB of shared memory per sending client and worker.
 
-That case stays open, and none of these options was built. Both logs are the same whether or not such a datagram was sent, so `reconcile` cannot count it.
-
-| Option | Why not |
-| --- | --- |
-| Write each sequence number to a file before the packet leaves | A stalled disk would stop the traffic, also through a mapping |
-| Log a reserve of sequence numbers in advance | Each crash would add rows and totals for datagrams that never existed |
-| A last row without a count | Programs that read the output of 0.3.0 expect a number |
+[Send identifiers](W6-client-send-ids.md) and [the last datagrams before a crash](W6-no-row-before-crash.md) were fixed later.

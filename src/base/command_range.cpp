@@ -38,13 +38,14 @@ std::optional<std::array<std::uint64_t, kCount>> decode_numbers(const EventRecor
 }  // namespace
 
 EventRecord encode_command_range(const CommandRange& range) {
-  return encode_numbers({}, range.count, range.epoch, range.first_sequence, range.first_send_id);
+  return encode_numbers({}, range.count, range.epoch, range.first_sequence, range.first_send_id,
+                        range.first_logged_id);
 }
 
 std::optional<CommandRange> decode_command_range(const EventRecord& record) {
-  if (const auto numbers = decode_numbers<3>(record, {})) {
-    const auto [epoch, first_sequence, first_send_id] = *numbers;
-    return CommandRange{epoch, first_sequence, first_send_id, record.count};
+  if (const auto numbers = decode_numbers<4>(record, {})) {
+    const auto [epoch, first_sequence, first_send_id, first_logged_id] = *numbers;
+    return CommandRange{epoch, first_sequence, first_send_id, record.count, first_logged_id};
   }
   return std::nullopt;
 }

@@ -15,8 +15,9 @@ namespace mpdgram {
 struct CommandRange {
   Epoch epoch = 0;
   SequenceNumber first_sequence = 0;
-  SendId first_send_id = 0;
+  SendId first_send_id = 0;  ///< As in a `refused` record.
   std::uint64_t count = 0;
+  SendId first_logged_id = first_send_id;  ///< As in a `sent` record.
 };
 
 /// An operator's commands from the first one without an outcome. If the operator crashes, its

@@ -12,7 +12,9 @@ struct DatagramPosition {
   SequenceNumber sequence = kNoSequence;
 };
 
-/// Gets the SendOptions::token of a datagram before its last packet leaves.
-using TransmissionObserver = std::function<void(SendToken token, const DatagramPosition& position)>;
+/// Gets the SendOptions::token of a datagram before its last packet leaves. Returns what the log
+/// stores in place of the endpoint's `send_id`; see base/logged_send_id.h.
+using TransmissionObserver =
+    std::function<SendId(SendToken token, const DatagramPosition& position, SendId send_id)>;
 
 }  // namespace mpdgram

@@ -31,6 +31,10 @@ class Host {
   [[nodiscard]] virtual ChannelSet get_read_channels(PeerId peer) const = 0;
   /// Returns a number that increases whenever those may have changed for any peer.
   [[nodiscard]] virtual std::uint64_t get_reader_version() const { return 0; }
+  /// Returns the result of the endpoints' TransmissionObserver.
+  [[nodiscard]] virtual SendId get_logged_send_id(SendToken /*token*/, SendId send_id) const {
+    return send_id;
+  }
   /// The host confirms the receipt once an application has the datagram.
   virtual void write_delivery(const Delivery& delivery, std::string_view sender_name) = 0;
   virtual void write_event(const Event& event, std::string_view peer_name) = 0;

@@ -5,10 +5,11 @@ import json
 import signal
 import time
 from collections.abc import Iterator
+from typing import Any
 
 import pytest
 
-from daemons import Fleet
+from daemons import Fleet, Link
 from local_clients import ClientGroup, RecordingClient, mpdgram
 
 CHANNEL = 7
@@ -17,8 +18,19 @@ LOSSY_PATH = '[[path]]\nname="a"\ndelay_ms=5\nloss_percent=10\n'
 Position = tuple[int, int | None]  # An epoch and a sequence number.
 
 
+def list_used_ids(sender: RecordingClient) -> dict[int, range]:
+    """Return the span of the send identifiers that were not refused, for each epoch."""
+    spans: dict[int, range] = {}
+    for report in sender.get_events(mpdgram.OutcomeReport):
+        if report.outcome != mpdgram.Outcome.REFUSED:
+            ids = range(report.first_send_id, report.first_send_id + report.count)
+            span = spans.get(report.epoch, ids)
+            spans[report.epoch] = range(min(span.start, ids.start), max(span.stop, ids.stop))
+    return spans
+
+
 class Stream:
-    """Datagrams from two clients of one daemon to a client of another, over a lossy path."""
+    """Datagrams from the clients of one daemon to a client of another, over a lossy path."""
 
     def __init__(self, fleet: Fleet, clients: ClientGroup) -> None:
         self._fleet, self._clients = fleet, clients
@@ -30,6 +42,7 @@ class Stream:
         self._payloads: dict[tuple[RecordingClient, int], bytes] = {}
         self._senders: list[RecordingClient] = []
         self.rows: dict[Position, str] = {}  # Of the latest list_results.
+        self._ranges: list[dict[str, Any]] = []
 
     def list_delivered_positions(self) -> set[Position]:
         return {(report.epoch, report.first_sequence + offset)
@@ -41,21 +54,30 @@ class Stream:
             self._operator_key, "r1", [self.daemons["gateway"]], "--timeout-s=30")
         self.daemons["alice"].wait_for_log("holding the lease")
 
-    def attach_clients(self, sender_name: str, receiver_name: str) -> None:
-        self._senders = [self._clients.attach_client(self.daemons[sender_name]) for _ in range(2)]
+    def attach_clients(self, sender_name: str, receiver_name: str, sender_count: int = 2) -> None:
+        self._senders = [self._clients.attach_client(self.daemons[sender_name])
+                         for _ in range(sender_count)]
+        # The first client sends more, so that some identifiers are its alone.
+        self._active_senders = [*self._senders, *self._senders[:1] * 2]
         self._receiver = self._clients.attach_client(self.daemons[receiver_name], [CHANNEL])
+
+    def replace_senders(self, sender_name: str) -> None:
+        self._active_senders = [self._clients.attach_client(self.daemons[sender_name])]
+        self._senders += self._active_senders
 
     def send_datagrams(self) -> None:
         """Send until some datagrams are lost, and others are read but have no outcome yet."""
         initial_count = len(self._list_unknown_outcomes())
 
         def send_once() -> bool:
-            for sender in self._senders * 2:
+            for sender in self._active_senders:
                 payload = b"%d" % len(self._payloads)
+                peers = [event.peer for event in sender.get_events(mpdgram.Connected)]
+                if not peers:
+                    continue
                 with contextlib.suppress(mpdgram.RefusedError):
-                    peers = [event.peer for event in sender.get_events(mpdgram.Connected)]
                     send_id = sender.client.send(payload, channel=CHANNEL, lifetime=0.5,
-                                                 peer=peers[-1] if peers else None)
+                                                 peer=peers[-1])
                     self._payloads[sender, send_id] = payload
             return len(self._list_unknown_outcomes()) >= initial_count + 10
 
@@ -79,15 +101,36 @@ class Stream:
         result = self._fleet.run_command(
             "reconcile", *(daemon.state_directory for daemon in self.daemons.values()))
         assert result.returncode == 0, result.stderr
-        rows = [((row["epoch"], row["first_sequence"] + offset), row["resolution"])
-                for row in json.loads(result.stdout)["ranges"] for offset in range(row["count"])
-                if robot_name in row["robot"] and row["direction"] == direction]
+        self._ranges = [row for row in json.loads(result.stdout)["ranges"]
+                        if robot_name in row["robot"] and row["direction"] == direction]
+        rows: list[tuple[Position, str]] = [
+            ((row["epoch"], row["first_sequence"] + offset), row["resolution"])
+            for row in self._ranges for offset in range(row["count"])]
+        rows += [((epoch, sequence), row["resolution"]) for row in self._ranges
+                 for _, (epoch, sequence) in self._list_unknown_outcomes()
+                 if (row["count"], row["epoch"]) == (0, epoch) and sequence is not None
+                 and sequence >= row["first_sequence"]]
         resolutions: dict[Position, str] = dict(rows)
         assert len(resolutions) == len(rows), "a position has several rows"
         self.rows = resolutions
         read_payloads = set(self._receiver.get_payloads())
-        return [(resolutions.get(position), payload in read_payloads)
-                for payload, position in self._list_unknown_outcomes()]
+        return [("not_transmitted" if position[1] is None else resolutions.get(position),
+                 payload in read_payloads) for payload, position in self._list_unknown_outcomes()]
+
+    def check_send_ids(self) -> None:
+        """Require the client's identifier in each row, unless another client has used it too."""
+        send_ids = {(row["epoch"], row["first_sequence"] + offset):
+                    None if row["first_send_id"] is None else row["first_send_id"] + offset
+                    for row in self._ranges for offset in range(row["count"])}
+        positions = dict(self._list_unknown_outcomes())
+        for (sender, send_id), payload in self._payloads.items():
+            if position := positions.get(payload):
+                shared_epochs = {epoch for other in self._senders if other is not sender
+                                 for epoch, ids in list_used_ids(other).items() if send_id in ids}
+                permitted_ids = ([None] if position[0] in shared_epochs
+                                 else [None, send_id] if shared_epochs else [send_id])
+                assert send_ids.pop(position) in permitted_ids
+        assert set(send_ids.values()) <= {None}
 
     def _list_unknown_outcomes(self) -> list[tuple[bytes, Position]]:
         return [(self._payloads[sender, report.first_send_id + offset],
@@ -104,9 +147,8 @@ def stream(fleet: Fleet) -> Iterator[Stream]:
 
 
 def check_results(results: list[tuple[str | None, bool]], has_crashed: bool = False) -> None:
-    """After a crash, no log may know of the last datagrams that were lost."""
     permitted = {("delivered", True), ("not_delivered", False)}
-    assert set(results) <= permitted | ({(None, False), ("indeterminate", False)}
+    assert set(results) <= permitted | ({("not_transmitted", False), ("indeterminate", False)}
                                         if has_crashed else set())
     assert ("not_delivered", False) in results
     assert not has_crashed or ("delivered", True) in results
@@ -161,3 +203,38 @@ def test_commands_of_two_takeovers_have_different_rows(stream: Stream) -> None:
     stream.stop_daemons()
 
     check_results(stream.list_results("alice", "up"))
+
+
+@pytest.mark.parametrize("senders", ["one", "concurrent", "successive"])
+@pytest.mark.parametrize(("sender_name", "receiver_name", "direction"), [
+    ("r1", "gateway", "up"), ("gateway", "r1", "down"), ("alice", "r1", "up")])
+def test_rows_have_the_unambiguous_send_ids_of_clients(
+        stream: Stream, sender_name: str, receiver_name: str, direction: str, senders: str) -> None:
+    if sender_name != "gateway":
+        stream.start_operator()  # The daemon's lease messages come between the clients' datagrams.
+    stream.attach_clients(sender_name, receiver_name, 2 if senders == "concurrent" else 1)
+    stream.send_datagrams()
+    if senders == "successive":
+        stream.replace_senders(sender_name)
+        stream.send_datagrams()
+    stream.stop_daemons()
+
+    check_results(stream.list_results("alice" if sender_name == "alice" else "r1", direction))
+    stream.check_send_ids()
+
+
+def test_last_datagram_of_a_crashed_daemon_has_a_row(fleet: Fleet, link: Link) -> None:
+    with contextlib.closing(ClientGroup()) as clients:
+        sender = clients.attach_client(link.robot)
+        clients.wait_until(
+            lambda: "connected" in fleet.run_command("events", link.robot.state_directory).stdout,
+            "the robot has logged the connection")
+        link.gateway.stop(signal.SIGKILL)
+        with contextlib.suppress(mpdgram.RefusedError):
+            sender.client.send(b"", lifetime=2)
+        link.robot.stop(signal.SIGKILL)
+    rows = json.loads(fleet.run_command("reconcile", fleet.directory).stdout)["ranges"]
+    # The second case is that of a commit between the send and the crash.
+    assert [(row["first_sequence"], row["count"], row["resolution"]) for row in rows
+            if row["direction"] == "up"] in (
+        [(0, 0, "indeterminate")], [(0, 1, "indeterminate"), (1, 0, "indeterminate")])

@@ -1,19 +1,14 @@
 """Known issues of the UDP channels and of their clients' outcomes."""
 
-import contextlib
-import json
-import signal
 import subprocess
 import sys
-import time
 
 import pytest
 
 from channel_checks import (ROBOT_ADDRESS, Uplink, add_rule, attach_application_host,
                             open_application, start_uplink)
-from daemons import Fleet, Link
+from daemons import Fleet
 from expected_failure import check_promise, known_issue
-from local_clients import ClientGroup, mpdgram
 from namespaces import Network
 
 
@@ -73,17 +68,3 @@ def test_datagrams_that_a_loopback_qdisc_delays_are_delivered(fleet: Fleet,
     uplink = Uplink(open_application(fleet, robot_host, "127.0.0.1", 0), robot, gateway)
     delivered_count = uplink.send_datagrams(100, server, burst_size=20)
     check_promise(delivered_count == len(server.history), f"{delivered_count} are delivered")
-
-
-@known_issue("A datagram that is lost just before its daemon crashes has no row")
-def test_last_datagrams_of_a_crashed_daemon_have_rows(fleet: Fleet, link: Link) -> None:
-    with contextlib.closing(ClientGroup()) as clients:
-        sender = clients.attach_client(link.robot)
-        time.sleep(0.5)  # Both daemons log the connection.
-        link.gateway.stop(signal.SIGKILL)
-        sender.client.send(b"", lifetime=2)
-        time.sleep(0.01)
-        link.robot.stop(signal.SIGKILL)
-        (report,) = clients.wait_until(lambda: sender.get_events(mpdgram.OutcomeReport), "outcome")
-    result = fleet.run_command("reconcile", fleet.directory)
-    check_promise(report.first_sequence is None or json.loads(result.stdout)["ranges"], report)

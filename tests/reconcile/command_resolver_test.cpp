@@ -45,7 +45,9 @@ TEST_F(PendingCommandTest, AreOnlyReceivedAfterEndOfSnapshot) {
 
   EXPECT_THAT(resolve_ranges({.is_snapshot = true}),
               testing::ElementsAre("0-9 received", "1003-1007 received"));
+  EXPECT_THAT(open_ends, testing::IsEmpty());
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-9 delivered", "1003-1007 delivered"));
+  EXPECT_THAT(open_ends, testing::ElementsAre("9- indeterminate", "1007- indeterminate"));
 }
 
 TEST_F(ReconcilerTest, UnknownCommandThatWasNeverTransmittedIsNotDelivered) {

@@ -46,7 +46,7 @@ class ReconcilerTest : public testing::Test {
     return log::find_segments(make_config(role).state_directory)->back();
   }
 
-  /// Returns each finding as "FIRST-END RESOLUTION".
+  /// Returns each finding as "FIRST-END RESOLUTION", except those that it adds to `open_ends`.
   std::vector<std::string> resolve_ranges(const ReconcileOptions& options = {}) {
     log_index = index_logs({&directory.get_path(), 1}).value();
     return resolve_indexed_ranges(options);
@@ -55,6 +55,11 @@ class ReconcilerTest : public testing::Test {
   std::vector<std::string> resolve_indexed_ranges(const ReconcileOptions& options = {}) {
     std::vector<std::string> descriptions;
     const auto add_finding = [&](const Finding& finding) {
+      if (finding.range.count == 0) {
+        open_ends.push_back(fmt::format("{}- {}", finding.range.first_sequence,
+                                        to_string(finding.range.resolution)));
+        return;
+      }
       const ResolvedRange& range = findings.emplace_back(finding).range;
       descriptions.push_back(fmt::format("{}-{} {}", range.first_sequence,
                                          range.first_sequence + range.count,
@@ -68,6 +73,7 @@ class ReconcilerTest : public testing::Test {
   ConnectionOpenedRecord opened = kOpened;
   SegmentIndex log_index;
   std::vector<Finding> findings;
+  std::vector<std::string> open_ends;  ///< Each is "FIRST- RESOLUTION".
   ResolutionCounts counts{};
 };
 

@@ -35,12 +35,12 @@ SequenceNumber OutcomeTracker::record_transmission(TimePoint now, SendId send_id
   }
   ++runs_.back().count;
   ++context_.counters.sent;
-  if (const TransmissionObserver& observer = context_.endpoint.transmission_observer) {
-    observer(token, {context_.config.epoch, next_sequence_});
-  }
+  const TransmissionObserver& observer = context_.endpoint.transmission_observer;
+  const SendId logged_id =
+      observer ? observer(token, {context_.config.epoch, next_sequence_}, send_id) : send_id;
   append_log_record({.kind = RangeKind::sent,
                      .first_sequence = next_sequence_,
-                     .first_send_id = send_id,
+                     .first_send_id = logged_id,
                      .count = 1});
   if (const auto message = partial_messages_.find(send_id); message != partial_messages_.end()) {
     report_loss(next_sequence_, message->second ? 1 : 0);

@@ -1,5 +1,6 @@
 #include "daemon/channels/port_set.h"
 
+#include "daemon/channels/port_token.h"
 #include "daemon/common/logging.h"
 
 namespace mpdgram::daemon {
@@ -66,10 +67,12 @@ void PortSet::handle_event(Event event, std::string_view peer_name) {
   }
 }
 
-void PortSet::record_transmission(SendToken token, const DatagramPosition& position) {
+SendId PortSet::record_transmission(SendToken token, const DatagramPosition& position,
+                                    SendId send_id) {
   for (const auto& port : ports_) {
     port->record_transmission(token, position);
   }
+  return make_logged_send_id(token, send_id);
 }
 
 void PortSet::flush() {

@@ -35,7 +35,8 @@ class PortSet {
   /// Passes `delivery` to each port that has its channel, or counts a drop if there is none.
   void write_delivery(Delivery delivery, std::string_view peer_name);
   void handle_event(Event event, std::string_view peer_name);
-  void record_transmission(SendToken token, const DatagramPosition& position);
+  /// A TransmissionObserver.
+  SendId record_transmission(SendToken token, const DatagramPosition& position, SendId send_id = 0);
   /// Must follow each run of write_delivery and handle_event calls.
   void flush();
   /// Returns the peer's final counters.

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 
+#include "base/logged_send_id.h"
 #include "mpdgram/datagram.h"
 
 namespace mpdgram::daemon {
@@ -35,6 +36,14 @@ struct PortToken {
   const std::uint64_t min_index = nearby_index - PortToken::kIndexModulus / 2;
   return {static_cast<PortKind>(origin / PortToken::kSenderCount), origin % PortToken::kSenderCount,
           min_index + (token - min_index) % PortToken::kIndexModulus};
+}
+
+/// Returns what a daemon logs for the datagram with `token` and the endpoint's `send_id`.
+[[nodiscard]] constexpr SendId make_logged_send_id(SendToken token, SendId send_id) {
+  const PortToken origin = decode_token(token, PortToken::kIndexModulus / 2);
+  return encode_logged_send_id(origin.kind == PortKind::client
+                                   ? DaemonSendId{origin.sender, origin.index}
+                                   : DaemonSendId{.send_id = std::uint64_t{send_id}});
 }
 
 }  // namespace mpdgram::daemon

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "api/socket_endpoints.h"
+#include "daemon/channels/port_token.h"
 #include "daemon/common/logging.h"
 #include "runtime/io/clock.h"
 #include "takeover/lease_policy.h"
@@ -105,6 +106,11 @@ Result<void> GatewayLinks::add_link(RobotConfig config) {
                                           }};
   return api::open_socket_robot(config, io::Clock{}, membership)
       .and_then([&](std::unique_ptr<api::InternalRobot> endpoint) {
+        // A client learns the position of a command in its takeover, not in this connection.
+        endpoint->set_transmission_observer(
+            [](SendToken token, const DatagramPosition& /*position*/, SendId send_id) {
+              return make_logged_send_id(token, send_id);
+            });
         return poller_.add_descriptor(endpoint->get_descriptor(), next_token_).map([&] {
           takeover::Link& link = client_.add_link(*endpoint, config.gateways.front().address);
           links_[next_token_++] = {.endpoint = std::move(endpoint),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/channels/port_set.h"
+#include "daemon/channels/port_token.h"
 #include "takeover/host.h"
 
 namespace mpdgram::daemon {
@@ -16,6 +17,9 @@ class PortHost final : public takeover::Host {
   }
   [[nodiscard]] std::uint64_t get_reader_version() const override {
     return ports_.get_reader_version();
+  }
+  [[nodiscard]] SendId get_logged_send_id(SendToken token, SendId send_id) const override {
+    return make_logged_send_id(token, send_id);
   }
   void write_delivery(const Delivery& delivery, std::string_view sender_name) override {
     ports_.write_delivery(delivery, sender_name);

@@ -1,7 +1,9 @@
 #include "runtime/log/commit_codec.h"
 
 #include <algorithm>
+#include <array>
 
+#include "base/logged_send_id.h"
 #include "runtime/log/varint.h"
 
 namespace mpdgram::log {
@@ -17,6 +19,13 @@ constexpr unsigned kImpliesConnection = 0x08;
 constexpr unsigned kImpliesSequence = 0x10;
 constexpr unsigned kImpliesSendId = 0x20;
 constexpr unsigned kIsRepeated = 0x40;
+// The forms of a DaemonSendId that is not implied.
+constexpr unsigned kNamesClient = 0x40;
+constexpr unsigned kContinuesCounter = 0x80;
+
+constexpr std::size_t kCounterCount = 16;
+/// With the index of its counter, such a distance fits into two bytes.
+constexpr std::uint64_t kCounterDistanceLimit = 1024;
 
 /// A time in milliseconds has 42 bits, which last until the year 2109.
 constexpr std::uint64_t kTimeMask = (std::uint64_t{1} << 42U) - 1;
@@ -26,6 +35,14 @@ struct Context {
   std::uint64_t connection_number = 0;
   SequenceNumber next_sequence = 0;
   SendId next_send_id = 0;
+  /// The end of each client's latest range, by the client's number modulo kCounterCount.
+  std::array<std::uint64_t, kCounterCount> counters{};
+
+  void advance_counter(const RangeRecord& record) {
+    if (const auto id = decode_logged_send_id(record.first_send_id)) {
+      counters[id->client % kCounterCount] = std::uint64_t{record.first_send_id} + record.count;
+    }
+  }
 };
 
 bool has_sequence(RangeKind kind) { return kind != RangeKind::refused; }
@@ -54,7 +71,8 @@ class RecordWriter {
       append_varint(output_, static_cast<std::uint64_t>(record.refusal_reason));
     }
     if (has_send_id(record.kind)) {
-      write_field(kImpliesSendId, record.first_send_id, context_.next_send_id);
+      write_send_id(record.first_send_id);
+      context_.advance_counter(record);
       context_.next_send_id = record.first_send_id + record.count;
     }
   }
@@ -96,6 +114,24 @@ class RecordWriter {
     }
   }
 
+  void write_send_id(SendId logged_id) {
+    const auto id = decode_logged_send_id(logged_id);
+    if (!id || logged_id == context_.next_send_id) {
+      write_field(kImpliesSendId, logged_id, context_.next_send_id);
+      return;
+    }
+    const std::size_t index = id->client % kCounterCount;
+    if (const std::uint64_t distance = std::uint64_t{logged_id} - context_.counters[index];
+        distance < kCounterDistanceLimit) {
+      output_[tag_index_] |= std::byte{kContinuesCounter};
+      append_varint(output_, distance * kCounterCount + index);
+    } else {
+      output_[tag_index_] |= std::byte{kNamesClient};
+      append_varint(output_, id->client);
+      append_varint(output_, id->send_id);
+    }
+  }
+
   void write_bytes(std::span<const std::byte> bytes) {
     output_.insert(output_.end(), bytes.begin(), bytes.end());
   }
@@ -132,12 +168,14 @@ class RecordReader {
   RangeRecord read_range(ConnectionId connection_id, RangeKind kind) {
     RangeRecord record{.connection_id = connection_id, .kind = kind, .count = read_varint(input_)};
     if (has_sequence(kind)) {
-      record.first_sequence = read_first(kImpliesSequence, context_.next_sequence, record.count);
+      record.first_sequence = accept_range(read_field(kImpliesSequence, context_.next_sequence),
+                                           record.count, context_.next_sequence);
     } else {
       record.refusal_reason = static_cast<RefusalReason>(read_less_than(kRefusalReasonCount));
     }
     if (has_send_id(kind)) {
-      record.first_send_id = read_first(kImpliesSendId, context_.next_send_id, record.count);
+      record.first_send_id = accept_range(read_send_id(), record.count, context_.next_send_id);
+      context_.advance_counter(record);
     }
     return record;
   }
@@ -169,9 +207,18 @@ class RecordReader {
     return (tag_ & flag) != 0 ? implied_value : read_varint(input_);
   }
 
-  /// Reads the first of `count` consecutive numbers, and advances `next` past the last one.
-  std::uint64_t read_first(unsigned flag, auto& next, std::uint64_t count) {
-    const std::uint64_t first = read_field(flag, next);
+  std::uint64_t read_send_id() {
+    if ((tag_ & kNamesClient) != 0) {
+      return encode_logged_send_id({read_varint(input_), read_varint(input_)});
+    }
+    const std::uint64_t value = read_field(kImpliesSendId, context_.next_send_id);
+    return (tag_ & kContinuesCounter) != 0
+               ? context_.counters[value % kCounterCount] + value / kCounterCount
+               : value;
+  }
+
+  /// Checks `count` consecutive numbers, advances `next` past the last one, and returns `first`.
+  std::uint64_t accept_range(std::uint64_t first, std::uint64_t count, auto& next) {
     is_valid_ &= count > 0 && first < kSequenceLimit && count <= kSequenceLimit - first;
     next = first + count;
     return first;

@@ -15,13 +15,13 @@ void CommandIndex::split_finding(Finding finding, const FindingVisitor& visitor,
     }
     const SendId send_id = *rest.first_send_id;
     const CommandRange& commands = next->second;
-    const bool is_command = commands.first_send_id <= send_id;
+    const bool is_command = commands.first_logged_id <= send_id;
     Finding part = finding;
     part.range.count = std::min<std::uint64_t>(
-        rest.count, (is_command ? next->first : commands.first_send_id) - send_id);
+        rest.count, (is_command ? next->first : commands.first_logged_id) - send_id);
     if (is_command) {
       part.connection.epoch = commands.epoch;
-      part.range.first_sequence = commands.first_sequence + (send_id - commands.first_send_id);
+      part.range.first_sequence = commands.first_sequence + (send_id - commands.first_logged_id);
       // The confirmation came after a Reset had made the application's outcome unknown.
       if (part.range.resolution == Resolution::confirmed) {
         part.range.resolution = Resolution::delivered;

@@ -11,7 +11,9 @@ namespace mpdgram::reconcile {
 /// saw.
 class CommandIndex {
  public:
-  void add_range(const CommandRange& range) { ranges_[range.first_send_id + range.count] = range; }
+  void add_range(const CommandRange& range) {
+    ranges_[range.first_logged_id + range.count] = range;
+  }
   /// Passes the parts of `finding` that are in a CommandRange to `command_visitor`, renumbered, and
   /// the others to `visitor`.
   void split_finding(Finding finding, const FindingVisitor& visitor,

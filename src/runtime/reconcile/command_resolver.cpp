@@ -33,10 +33,12 @@ CommandResolver::CommandResolver(const SegmentIndex& log_index, const Coverage& 
           pending_findings_.emplace_back(make_finding(log_index, *takeover.connection));
       finding.connection.epoch = takeover.commands.epoch;
       finding.range = {.first_sequence = takeover.commands.first_sequence,
-                       .count = takeover.commands.count,
-                       .log_time = std::chrono::floor<LogTime::duration>(takeover.time)};
+                       .count = takeover.commands.count};
       if (coverage.ends_in_copy(*takeover.connection, Role::robot)) {
         finding.range.resolution = Resolution::received;
+      }
+      if (coverage.ends_in_crash(*takeover.connection, Role::robot)) {
+        crashed_takeovers_.insert(finding.range.first_sequence);
       }
       pending_sequences_ += get_interval(finding, kMaxUnloggedCount);
     }
@@ -59,9 +61,27 @@ void CommandResolver::finish_findings() {
   resolve_deferred_findings();
   const Settlements settlements = read_settlements(pending_sequences_);
   for (const Finding& finding : pending_findings_) {
-    report_findings(finding, pending_sequences_ & get_interval(finding, kMaxUnloggedCount),
-                    settlements);
+    const SequenceSet sequences = pending_sequences_ & get_interval(finding, kMaxUnloggedCount);
+    if (crashed_takeovers_.contains(finding.range.first_sequence)) {
+      report_open_end(finding, sequences, settlements);
+    } else {
+      report_findings(finding, sequences, settlements);
+    }
   }
+}
+
+void CommandResolver::report_open_end(Finding finding, const SequenceSet& sequences,
+                                      const Settlements& settlements) const {
+  ResolvedRange& range = finding.range;
+  // Every command before the last one that a log has was sent.
+  if (const SequenceSet rest = sequences - settlements.delivered - settlements.gaps;
+      !rest.empty()) {
+    range.count = std::max(range.count,
+                           boost::icl::first(*rest.rbegin()) - std::uint64_t{range.first_sequence});
+  }
+  report_findings(finding, sequences, settlements);
+  range = {Resolution::indeterminate, range.first_sequence + range.count};
+  visitor_(finding);
 }
 
 void CommandResolver::resolve_deferred_findings() {

@@ -33,6 +33,9 @@ class CommandResolver {
   /// Reports those of `sequences` that are settled, or are in the range of `finding`.
   void report_findings(const Finding& finding, const SequenceSet& sequences,
                        const Settlements& settlements) const;
+  /// Likewise, and then reports what a crashed operator may have sent after those.
+  void report_open_end(Finding finding, const SequenceSet& sequences,
+                       const Settlements& settlements) const;
   void resolve_deferred_findings();
 
   const SegmentIndex& log_index_;
@@ -41,6 +44,8 @@ class CommandResolver {
   /// One for each takeover. Its resolution is `received` if the log may have later outcomes.
   std::vector<Finding> pending_findings_;
   SequenceSet pending_sequences_;  ///< Of those and later commands, unless reported.
+  /// The first pending command of each takeover whose operator has crashed.
+  std::set<SequenceNumber> crashed_takeovers_;
 };
 
 }  // namespace mpdgram::reconcile

@@ -3,6 +3,9 @@
 namespace mpdgram::reconcile {
 namespace {
 
+/// The first log format whose daemons have an ipc::TransmissionTable.
+constexpr std::uint16_t kTransmissionTableVersion = 3;
+
 /// Returns false if the reason in one end's log shows that its peer outlived the connection.
 bool may_follow_peer_crash(std::optional<ResetReason> reason) {
   using enum ResetReason;
@@ -184,10 +187,7 @@ std::vector<SequenceInterval> Coverage::get_covered_sequences(const ConnectionKe
 
 SequenceInterval Coverage::get_unlogged_sends(const ConnectionKey& key, Role sender) const {
   const std::vector<Appearance>& appearances = log_index_.connections.at(key).appearances[sender];
-  SequenceNumber logged_end = 0;
-  for (const Appearance& appearance : appearances) {
-    logged_end = std::max(logged_end, appearance.sent_by[sender].sequences.end);
-  }
+  const SequenceNumber logged_end = log_index_.connections.at(key).find_logged_end(sender, sender);
   const PublicKey& sender_key = key.get_key(sender);
   if (log_index_.writer_keys[sender].contains(sender_key) &&
       !logs_with_holes_.contains({sender, sender_key})) {
@@ -208,6 +208,20 @@ bool Coverage::ends_in_copy(const ConnectionKey& key, Role writer) const {
   const log::SegmentFile& file = log_index_.segments[index].file;
   return states_[index].tail == Tail::partial && !file.has_writer &&
          file.end != log::SegmentEnd::interrupted;
+}
+
+bool Coverage::ends_in_crash(const ConnectionKey& key, Role writer) const {
+  const PerRole<std::vector<Appearance>>& appearances = log_index_.connections.at(key).appearances;
+  const bool is_logged = !appearances[writer].empty();
+  const std::size_t index =
+      appearances[is_logged ? writer : get_peer_role(writer)].back().segment_index;
+  const log::SegmentFile& file = log_index_.segments[index].file;
+  if (file.header->version < kTransmissionTableVersion) {
+    return false;
+  }
+  return is_logged
+             ? states_[index].tail == Tail::crashed || file.end == log::SegmentEnd::interrupted
+             : is_lost_in_crash(make_epoch_key(key, writer));
 }
 
 bool Coverage::is_empty(std::size_t segment_index) const {

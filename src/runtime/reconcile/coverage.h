@@ -28,6 +28,9 @@ class Coverage {
   /// Returns true if the last segment of `writer` with the open connection `key` is a copy, whose
   /// original may have further commits.
   [[nodiscard]] bool ends_in_copy(const ConnectionKey& key, Role writer) const;
+  /// Returns true if `writer` crashed in its last segment with the connection `key`, or before it
+  /// had logged that. Ignores old logs, whose clients got no sequence numbers after a crash.
+  [[nodiscard]] bool ends_in_crash(const ConnectionKey& key, Role writer) const;
 
  private:
   enum class Tail : std::uint8_t {

@@ -56,13 +56,14 @@ struct Evidence {
   StatementCursor gap;
   StatementCursor covered;
   StatementCursor unlogged;
+  StatementCursor transmitted;  ///< Without a `sent` record.
   StatementCursor after_close;
 
   SequenceNumber advance_to(SequenceNumber position) {
     return std::min({sent.advance_to(position), acknowledged.advance_to(position),
                      delivered.advance_to(position), gap.advance_to(position),
                      covered.advance_to(position), unlogged.advance_to(position),
-                     after_close.advance_to(position)});
+                     transmitted.advance_to(position), after_close.advance_to(position)});
   }
 
   /// Returns nothing if no log shows that the datagram was transmitted.
@@ -87,7 +88,7 @@ struct Evidence {
     if (acknowledged.is_stated()) {
       return covered.is_stated() ? Resolution::acknowledged_but_missing : Resolution::unverified;
     }
-    if (sent.is_stated() || gap.is_stated()) {
+    if (sent.is_stated() || transmitted.is_stated() || gap.is_stated()) {
       return is_undelivered ? Resolution::not_delivered : Resolution::indeterminate;
     }
     return std::nullopt;
@@ -143,6 +144,7 @@ void DirectionJoin::resolve_ranges(const RangeVisitor& visitor) const {
                     .gap = make_cursor(RangeKind::gap),
                     .covered = StatementCursor{covered_},
                     .unlogged = StatementCursor{{Statement{unlogged_sends_}}},
+                    .transmitted = StatementCursor{{Statement{unlogged_transmissions_}}},
                     .after_close = StatementCursor{{Statement{undelivered_}}}};
   std::vector<ResolvedRange> ranges;
   for (SequenceNumber first = 0, end = 0; first < log::kSequenceLimit; first = end) {

@@ -91,12 +91,13 @@ enum class Resolution : std::uint8_t {
 inline constexpr std::size_t kResolutionCount = 10;
 inline constexpr Resolution kFirstContradiction = Resolution::acknowledged_but_missing;
 
-/// The resolution of `count` consecutive datagrams.
+/// The resolution of `count` consecutive datagrams. With a `count` of 0, it is that of any datagram
+/// from `first_sequence` on, which a crashed sender may have sent after its last commit.
 struct ResolvedRange {
   Resolution resolution = Resolution::indeterminate;
   SequenceNumber first_sequence = 0;
   std::uint64_t count = 0;
-  /// Nothing if the sender's log has no record of the transmission.
+  /// Nothing if the sender's log has no record of the transmission, or see SendIdTranslator.
   std::optional<SendId> first_send_id;
   /// When the sender logged the first datagram, by its own wall clock.
   std::optional<LogTime> log_time;

@@ -36,8 +36,10 @@ std::string format_row(const Finding& finding, const RowSyntax& syntax, QuoteFun
   const ResolvedRange& range = finding.range;
   std::string first_send_id{syntax.null_value};
   std::string log_time{syntax.null_value};
-  if (range.first_send_id && range.log_time) {
+  if (range.first_send_id) {
     first_send_id = fmt::to_string(*range.first_send_id);
+  }
+  if (range.log_time) {
     log_time = fmt::format(fmt::runtime(syntax.time_format),
                            fmt::gmtime(range.log_time->time_since_epoch().count()));
   }

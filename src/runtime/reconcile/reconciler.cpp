@@ -9,9 +9,36 @@
 #include "runtime/reconcile/coverage.h"
 #include "runtime/reconcile/direction_join.h"
 #include "runtime/reconcile/pass_plan.h"
+#include "runtime/reconcile/send_id_translator.h"
 
 namespace mpdgram::reconcile {
 namespace {
+
+/// Returns true if `sender` crashed while the connection `key` was open.
+bool has_open_end(const SegmentIndex& log_index, const Coverage& coverage, const ConnectionKey& key,
+                  Role sender) {
+  return !log_index.connections.at(key).reset_reasons[sender] &&
+         coverage.ends_in_crash(key, sender);
+}
+
+/// Reports what the crashed `sender` may have sent after the last datagram that either log has.
+void report_open_end(const SegmentIndex& log_index, const ConnectionKey& key, Role sender,
+                     const FindingVisitor& visitor) {
+  const ConnectionIndex& connection = log_index.connections.at(key);
+  const Role receiver = get_peer_role(sender);
+  const std::optional<SequenceNumber> first_undelivered = connection.first_undelivered[receiver];
+  SequenceNumber end = std::max(connection.find_logged_end(sender, sender),
+                                connection.find_logged_end(receiver, sender));
+  Finding finding = make_finding(log_index, key);
+  finding.sender = sender;
+  if (first_undelivered && *first_undelivered > end) {
+    finding.range = {Resolution::indeterminate, end, *first_undelivered - end};
+    visitor(finding);
+    end = *first_undelivered;
+  }
+  finding.range = {first_undelivered ? Resolution::not_delivered : Resolution::indeterminate, end};
+  visitor(finding);
+}
 
 /// Joins the records of the windows of one PassPlan.
 class Pass {
@@ -25,6 +52,10 @@ class Pass {
           coverage.get_unlogged_sends(*window.key, window.sender));
       if (const auto first = log_index.connections.at(*window.key).first_undelivered[receiver]) {
         join.set_first_undelivered(*first);
+      }
+      if (has_open_end(log_index, coverage, *window.key, window.sender)) {
+        join.set_first_unlogged(
+            log_index.connections.at(*window.key).find_logged_end(window.sender, window.sender));
       }
     }
   }
@@ -124,10 +155,11 @@ std::uint64_t count_contradictions(const ResolutionCounts& counts) {
 ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions& options,
                                 const FindingVisitor& visitor) {
   ResolutionCounts counts{};
+  SendIdTranslator translator{log_index, visitor};
   const FindingVisitor report_finding = [&](const Finding& finding) {
     counts[static_cast<std::size_t>(finding.range.resolution)] += finding.range.count;
     if (finding.range.resolution != Resolution::confirmed) {
-      visitor(finding);
+      translator.add_finding(finding);
     }
   };
   const Coverage coverage{log_index, options.is_snapshot};
@@ -137,14 +169,22 @@ ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions&
     pass.read_segments(plan.segment_indexes, log_index.input.skipped);
     pass.resolve_windows(report_finding, resolver);
   }
+  for (const auto& [key, connection] : log_index.connections) {
+    for (const Role sender : kRoles) {
+      if (has_open_end(log_index, coverage, key, sender)) {
+        report_open_end(log_index, key, sender, report_finding);
+      }
+    }
+  }
   for (const auto& [key, commands] : log_index.refused_commands) {
     Finding finding = make_finding(log_index, key);
     finding.connection.epoch = commands.epoch;
     finding.range = {Resolution::not_delivered, commands.first_sequence, commands.count,
-                     commands.first_send_id};
+                     commands.first_logged_id};
     resolver.add_finding(finding);
   }
   resolver.finish_findings();
+  translator.flush_findings();
   return counts;
 }
 

@@ -5,6 +5,7 @@
 
 #include <boost/icl/interval_set.hpp>
 
+#include "base/logged_send_id.h"
 #include "runtime/log/log_config.h"
 
 namespace mpdgram::reconcile {
@@ -37,6 +38,7 @@ class SegmentIndexer {
     std::array<SequenceNumber, kSequencedKindCount> end_by_kind{};
     SendId end_send_id = 0;
     LogTime send_time;
+    SendIdsByClient* client_send_ids = nullptr;  ///< Null until a client has sent.
   };
 
   /// Without a trailer, only this tells a rotation from a crash.
@@ -90,10 +92,11 @@ class SegmentIndexer {
       for (const auto& ids :
            refused_ids_& make_send_id_interval(range.first_send_id, range.count)) {
         const SendId first_id = boost::icl::first(ids);
+        const std::uint64_t offset = first_id - range.first_send_id;
         log_index_.refused_commands.emplace_back(
             cursors_.begin()->second.key,
-            CommandRange{range.epoch, range.first_sequence + (first_id - range.first_send_id),
-                         first_id, boost::icl::length(ids)});
+            CommandRange{range.epoch, range.first_sequence + offset, first_id,
+                         boost::icl::length(ids), range.first_logged_id + offset});
       }
     }
   }
@@ -149,8 +152,22 @@ class SegmentIndexer {
       is_adjacent &= cursor.end_send_id == record.first_send_id && cursor.send_time == time_;
       cursor.end_send_id = record.first_send_id + record.count;
       cursor.send_time = time_;
+      add_client_send_ids(cursor, record);
     }
     direction.interval_count += is_adjacent ? 0 : 1;
+  }
+
+  void add_client_send_ids(Cursor& cursor, const RangeRecord& record) const {
+    const auto id = decode_logged_send_id(record.first_send_id);
+    if (!id || id->client == DaemonSendId::kNoClient) {
+      return;
+    }
+    if (cursor.client_send_ids == nullptr) {
+      cursor.client_send_ids = &log_index_.client_send_ids[{cursor.key, file_.header->role}];
+    }
+    SendIdBounds& bounds = (*cursor.client_send_ids)[id->client];
+    bounds = {std::min(bounds.first, id->send_id),
+              std::max(bounds.end, id->send_id + record.count)};
   }
 
   SegmentIndex& log_index_;
@@ -164,6 +181,14 @@ class SegmentIndexer {
 };
 
 }  // namespace
+
+SequenceNumber ConnectionIndex::find_logged_end(Role writer, Role sender) const {
+  SequenceNumber end = 0;
+  for (const Appearance& appearance : appearances[writer]) {
+    end = std::max(end, appearance.sent_by[sender].sequences.end);
+  }
+  return end;
+}
 
 Finding make_finding(const SegmentIndex& log_index, const ConnectionKey& key) {
   Finding finding{.connection = key, .names = log_index.connections.at(key).names};

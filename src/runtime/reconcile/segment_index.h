@@ -35,6 +35,9 @@ struct ConnectionIndex {
   /// From each end's ConnectionClosedRecord.
   PerRole<std::optional<SequenceNumber>> first_undelivered;
   PerRole<std::optional<ResetReason>> reset_reasons;
+
+  /// Returns the sequence number after the last datagram of `sender` in the log of `writer`.
+  [[nodiscard]] SequenceNumber find_logged_end(Role writer, Role sender) const;
 };
 
 struct CorruptRange {
@@ -63,6 +66,16 @@ struct TakeoverIndex {
   WallTime time;
 };
 
+/// A connection and its sender.
+using DirectionKey = std::pair<ConnectionKey, Role>;
+
+/// The first SendId that a client has transmitted in one direction, and the one after its last.
+struct SendIdBounds {
+  std::uint64_t first = ~std::uint64_t{0};
+  std::uint64_t end = 0;
+};
+using SendIdsByClient = std::map<std::uint64_t, SendIdBounds>;
+
 struct SegmentIndex {
   std::vector<InputSegment> segments;
   std::map<ConnectionKey, ConnectionIndex> connections;
@@ -71,6 +84,7 @@ struct SegmentIndex {
   std::set<std::size_t> command_segment_indexes;      ///< Of those with SettledCommands.
   /// Commands that were `unknown` to an application, and that its endpoint never transmitted.
   std::vector<std::pair<ConnectionKey, CommandRange>> refused_commands;
+  std::map<DirectionKey, SendIdsByClient> client_send_ids;
   InputSummary input;
 };
 

@@ -55,7 +55,8 @@ void EventSequencer::write_link_event(Epoch epoch, const EventDetail& detail, co
       report != nullptr && report->outcome == Outcome::unknown && link != nullptr) {
     link->endpoint.record_event(
         std::nullopt, encode_command_range(
-                          {epoch, report->first_sequence, report->first_send_id, report->count}));
+                          {epoch, report->first_sequence, report->first_send_id, report->count,
+                           host_.get_logged_send_id(report->first_token, report->first_send_id)}));
   }
   host_.write_event({PeerId{}, epoch, detail}, robot_name_);
 }

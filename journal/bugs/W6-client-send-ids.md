@@ -1,0 +1,39 @@
+# `first_send_id` named another datagram of a local client
+
+## Found by
+
+A model that tested the storage. One that checked [the first fix](W6-outcomes-without-rows.md) showed that it had only changed the manual.
+
+## Symptom
+
+With two clients, 19 to 25 delivered sends read `not_delivered` when they were looked up by `first_send_id`.
+
+## Cause
+
+The log had the endpoint's counter. It equals a client's only if nothing else has sent: no other client, UDP channel or lease message, and no second robot.
+
+## Options
+
+The manual of 0.3.0 says that each client counts from 0, and that `first_send_id` is what `send` returned. Two clients then have the same
+identifiers, so no output can serve both by that field alone.
+
+| Option | Result |
+| --- | --- |
+| Each client counts from a random base | Not built. Unique, but it breaks programs that rely on the count from 0, such as a tester's history checker |
+| Only a daemon's first sender counts from 0 | Not built. It breaks them at their first restart |
+| Log the client's identifier only for `unknown` outcomes | Not built. A crash would lose those of all outstanding datagrams |
+| Log the client's identifier, and omit it from a row where it is ambiguous | Chosen |
+
+## Fix
+
+A daemon's `sent` record has the client's number and identifier. `reconcile` prints that identifier unless it is in the span of another client of the connection, or of
+another takeover of the operator. A span has no end if the connection's close is not logged. The epoch and sequence number find every row in any case.
+
+## Test
+
+`SendIdTranslatorTest`, `DaemonSendIdTest` and `test_rows_have_the_unambiguous_send_ids_of_clients`.
+
+## Cost
+
+Senders that alternate cost 3 bytes of log per datagram, and a gateway's client that alternates between robots 3 or 4. The rows of UDP channels have no
+`first_send_id`. A client whose records are all missing from the inputs cannot make an identifier ambiguous.

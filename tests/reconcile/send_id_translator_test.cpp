@@ -1,0 +1,80 @@
+#include "base/logged_send_id.h"
+#include "reconcile/reconciler_fixture.h"
+
+namespace mpdgram::reconcile {
+namespace {
+
+/// The client `id.client` has sent the datagrams from `first` to `end`.
+RangeRecord make_sent_range(DaemonSendId id, SequenceNumber first, SequenceNumber end) {
+  RangeRecord record = make_range(RangeKind::sent, first, end);
+  record.first_send_id = encode_logged_send_id(id);
+  return record;
+}
+
+class SendIdTranslatorTest : public ReconcilerTest {
+ protected:
+  /// Returns each finding as "FIRST_SEQUENCE+COUNT SEND_ID".
+  std::vector<std::string> list_send_ids() {
+    resolve_ranges();
+    std::vector<std::string> descriptions;
+    for (const Finding& finding : findings) {
+      const ResolvedRange& range = finding.range;
+      descriptions.push_back(
+          fmt::format("{}+{} {}", range.first_sequence, range.count,
+                      range.first_send_id ? fmt::to_string(*range.first_send_id) : "none"));
+    }
+    return descriptions;
+  }
+};
+
+TEST_F(SendIdTranslatorTest, OmitsIdentifiersOfDaemonAndOfSeveralClients) {
+  write_segment(Role::robot,
+                {make_sent_range({2, 0}, 0, 10), make_sent_range({3, 4}, 10, 13),
+                 make_sent_range({DaemonSendId::kNoClient, 13}, 13, 15)},
+                {{kOpened.connection_id}});
+  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+4 0", "4+3 none", "7+3 7", "10+5 none"));
+}
+
+TEST_F(SendIdTranslatorTest, OmitsIdentifiersThatAnotherClientMayHaveUsedAfterLastCommit) {
+  write_segment(Role::robot, {make_sent_range({2, 0}, 0, 10), make_sent_range({3, 4}, 10, 13)});
+  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+4 0", "4+9 none"));
+}
+
+TEST_F(SendIdTranslatorTest, KeepsIdentifiersOfOnlyClientWithoutLastRecord) {
+  write_segment(Role::robot, {make_sent_range({}, 0, 10), make_sent_range({2, 4}, 10, 13)});
+  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+10 none", "10+3 4"));
+}
+
+TEST_F(SendIdTranslatorTest, ComparesAllTakeoversOfOperator) {
+  for (const std::uint64_t first_id : {0U, 8U}) {
+    ++opened.epoch;
+    EventRecord pending = encode_pending_commands({first_id << 32U, 1, first_id << 32U, 0});
+    pending.connection_id = opened.connection_id;
+    log::SegmentWriter writer{make_config(Role::robot)};
+    ASSERT_TRUE(writer.commit_batch({}, {.opened = {opened},
+                                         .ranges = {make_sent_range({2, first_id}, 0, 10)},
+                                         .closed = {{opened.connection_id}},
+                                         .events = {pending}}));
+  }
+  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+8 0", "8+2 none", "0+2 none", "2+8 10"));
+}
+
+TEST(DaemonSendIdTest, AlternatingClientsCostThreeBytesPerDatagram) {
+  LogBatch batch{.opened = {kOpened}};
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    batch.ranges.push_back(make_sent_range({index % 5, 1'000'000 + index / 5}, index, index + 1));
+  }
+  // These share a counter with client 2, precede its end, and are far beyond that.
+  for (const DaemonSendId id : {DaemonSendId{18, 7}, {2, 5}, {2, 3}, {2, 900}, {2, 9000}}) {
+    batch.ranges.push_back(make_sent_range(id, 0, 1));
+  }
+  log::CommitEncoder encoder;
+  const auto payload = encoder.encode_commit({}, batch);
+  log::Commit commit;
+  ASSERT_TRUE(log::CommitDecoder{log::kFormatVersion}.decode_commit(payload, commit));
+  EXPECT_EQ(commit.batch.ranges, batch.ranges);
+  EXPECT_LT(payload.size(), 3200);
+}
+
+}  // namespace
+}  // namespace mpdgram::reconcile
