@@ -2,6 +2,7 @@
 
 import itertools
 import multiprocessing
+import re
 import signal
 import time
 
@@ -341,3 +342,27 @@ def test_images_need_no_keyframe_flag(link, pipelines):
                            camera=CAMERA.replace("snow", "ball"))
 
     receiver.wait_for_frames()
+
+
+def test_documented_recorder_survives_another_format(link, pipelines, repository_root, tmp_path):
+    guide = (repository_root / "docs/guide/video.md").read_text().replace("\\\n", "")
+    muxer = re.search(r"robot=robot-17 channel=10 ! (.*)! filesink", guide)[1]
+    path = tmp_path / "recording"
+    recorder = pipelines.start_pipeline(
+        f"mpdgramsrc socket={link.gateway.state_directory} robot=r1 ! identity name=end ! {muxer} "
+        f"! filesink buffer-mode=unbuffered location={path}")
+    formats = {(1280, 720): 15, (320, 240): 30}
+    for (width, height), frame_rate in formats.items():
+        sender = pipelines.start_sender(link.robot, camera=(
+            "videotestsrc is-live=true pattern=black ! video/x-raw,format=I420,"
+            f"width={width},height={height},framerate={frame_rate}/1"))
+        recorder.wait_for_frames(20)
+        sender.close()
+    assert not [text for text in recorder.read_messages() if text.startswith("error")]
+    recorder.close()
+
+    player = pipelines.start_pipeline(
+        f"filesrc location={path} ! parsebin ! avdec_h264 ! fakesink name=end")
+    expected_sizes = {width * height * 3 // 2 for width, height in formats}
+    wait_until(lambda: {frame.size for frame in list(player.frames)} == expected_sizes,
+               "pictures of both sizes")
