@@ -20,4 +20,4 @@ Models that tested a cluster's history and the operator's tools.
 `ReconcilerTest.UnknownCommandThatWasNeverTransmittedIsNotDelivered`
 
 ## Cost
-None. The row is still missing if the log starts a new segment between the reset and the refusal.
+None. The row is still missing if the connection closes and then a new segment starts, both between the reset and the refusal.

@@ -62,5 +62,17 @@ TEST_F(ReconcilerTest, UnknownCommandThatWasNeverTransmittedIsNotDelivered) {
               testing::UnorderedElementsAre("1000-1002 indeterminate", "1002-1005 not_delivered"));
 }
 
+TEST_F(ReconcilerTest, CommandsHaveRowsAlthoughSegmentsSeparateTheirRecords) {
+  log::SegmentWriter writer{make_rotating_config(Role::robot)};
+  ASSERT_TRUE(writer.commit_batch(
+      {}, {.opened = {kOpened}, .ranges = {make_range(RangeKind::sent, 0, 2, 50)}}));
+  ASSERT_TRUE(writer.commit_batch({}, {.events = {encode_command_range({1, 1000, 50, 5})}}));
+  ASSERT_TRUE(writer.commit_batch(
+      {}, {.ranges = {{.kind = RangeKind::refused, .first_send_id = 52, .count = 9}}}));
+  EXPECT_THAT(resolve_ranges(),
+              testing::UnorderedElementsAre("1000-1002 indeterminate", "1002-1005 not_delivered"));
+  EXPECT_EQ(log_index.segments.size(), 3);
+}
+
 }  // namespace
 }  // namespace mpdgram::reconcile

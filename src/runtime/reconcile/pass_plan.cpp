@@ -103,6 +103,19 @@ PassPlan make_pass_plan(std::span<Slice> slices) {
   return plan;
 }
 
+/// A CommandRange is logged with the outcome, which can be in another segment than the
+/// transmission.
+void add_command_segments(const SegmentIndex& log_index, PassPlan& plan) {
+  for (const Window& window : plan.windows) {
+    for (const Appearance& appearance :
+         log_index.connections.at(*window.key).appearances[window.sender]) {
+      if (appearance.has_command_ranges) {
+        plan.segment_indexes.insert(appearance.segment_index);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<PassPlan> plan_passes(const SegmentIndex& log_index, std::uint64_t max_interval_count) {
@@ -121,7 +134,7 @@ std::vector<PassPlan> plan_passes(const SegmentIndex& log_index, std::uint64_t m
     while (end != slices.end() && interval_count + end->interval_count <= max_interval_count) {
       interval_count += (end++)->interval_count;
     }
-    plans.push_back(make_pass_plan({first, end}));
+    add_command_segments(log_index, plans.emplace_back(make_pass_plan({first, end})));
   }
   return plans;
 }

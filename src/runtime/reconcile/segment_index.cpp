@@ -19,14 +19,26 @@ class SegmentIndexer {
         segment_index_(segment_index),
         file_(log_index.segments[segment_index].file) {}
 
-  Result<log::SegmentDamage> read_segment() {
+  /// `command_ranges` are those of the previous segment, and are replaced with those of this one.
+  Result<log::SegmentDamage> read_segment(std::vector<CommandRange>& command_ranges) {
     auto damage =
         log::read_segment(file_, [this](const log::Commit& commit) { add_commit(commit); });
     if (first_time_ && file_.header->version < log::kTrailerVersion &&
         has_reached_rotation_limit()) {
       file_.end = log::SegmentEnd::finished;
     }
-    add_refused_commands();
+    bool continues_previous_segment = false;
+    for (const auto& [connection_id, cursor] : cursors_) {
+      std::vector<Appearance>& appearances = cursor.connection->appearances[file_.header->role];
+      appearances.back().has_command_ranges = !command_ranges_.empty();
+      continues_previous_segment |=
+          appearances.size() > 1 && appearances.end()[-2].segment_index + 1 == segment_index_;
+    }
+    if (continues_previous_segment) {
+      add_refused_commands(command_ranges);
+    }
+    add_refused_commands(command_ranges_);
+    command_ranges = std::exchange(command_ranges_, {});
     return damage;
   }
 
@@ -84,11 +96,11 @@ class SegmentIndexer {
   }
 
   /// All connections in a segment of an operator are with one gateway, so any names the two ends.
-  void add_refused_commands() {
+  void add_refused_commands(std::span<const CommandRange> ranges) {
     if (cursors_.empty()) {
       return;
     }
-    for (const CommandRange& range : command_ranges_) {
+    for (const CommandRange& range : ranges) {
       for (const auto& ids :
            refused_ids_& make_send_id_interval(range.first_send_id, range.count)) {
         const SendId first_id = boost::icl::first(ids);
@@ -209,9 +221,10 @@ Result<SegmentIndex> index_logs(std::span<const std::filesystem::path> paths) {
 
 SegmentIndex index_segments(std::vector<InputSegment> segments, SkippedInput skipped) {
   SegmentIndex log_index{.segments = std::move(segments), .input = {.skipped = std::move(skipped)}};
+  std::vector<CommandRange> command_ranges;
   for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
     log::SegmentFile& file = log_index.segments[index].file;
-    const auto damage = SegmentIndexer{log_index, index}.read_segment();
+    const auto damage = SegmentIndexer{log_index, index}.read_segment(command_ranges);
     if (!damage) {
       log_index.input.skipped.add_segment_error(damage.error());
       file.end = log::SegmentEnd::restored;  // It lacks the original's commits.

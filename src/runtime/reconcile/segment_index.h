@@ -23,9 +23,10 @@ struct DirectionIndex {
 
 /// What one segment holds about one connection.
 struct Appearance {
-  std::size_t segment_index = 0;  ///< Into SegmentIndex::segments.
-  bool is_repeated = false;       ///< Of the ConnectionOpenedRecord.
-  SequenceInterval delivered;     ///< From the first delivery to the last.
+  std::size_t segment_index = 0;    ///< Into SegmentIndex::segments.
+  bool is_repeated = false;         ///< Of the ConnectionOpenedRecord.
+  bool has_command_ranges = false;  ///< Whether the segment has any CommandRange.
+  SequenceInterval delivered;       ///< From the first delivery to the last.
   PerRole<DirectionIndex> sent_by;
 };
 
