@@ -87,8 +87,14 @@ void EncoderControl::apply_default_setting(const char* name, const GValue* value
   GObject* const encoder = G_OBJECT(encoder_.get());
   GValue current_value = G_VALUE_INIT;
   g_object_get_property(encoder, name, &current_value);
-  if (g_param_value_defaults(property, &current_value) != FALSE) {
-    gst_util_set_object_arg(encoder, name, Owned<gchar>{gst_value_serialize(value)}.get());
+  // The value of an earlier start is not the user's, and may be for another bit rate.
+  const std::string key = std::string{"mpdgram-default-"} + name;
+  if (g_param_value_defaults(property, &current_value) != FALSE ||
+      g_strcmp0(Owned<gchar>{gst_value_serialize(&current_value)}.get(),
+                static_cast<const gchar*>(g_object_get_data(encoder, key.c_str()))) == 0) {
+    gchar* const text = gst_value_serialize(value);
+    g_object_set_data_full(encoder, key.c_str(), text, g_free);
+    gst_util_set_object_arg(encoder, name, text);
   }
   g_value_unset(&current_value);
 }

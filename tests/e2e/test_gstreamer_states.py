@@ -366,3 +366,15 @@ def test_documented_recorder_survives_another_format(link, pipelines, repository
     expected_sizes = {width * height * 3 // 2 for width, height in formats}
     wait_until(lambda: {frame.size for frame in list(player.frames)} == expected_sizes,
                "pictures of both sizes")
+
+
+def test_x265_starts_again_with_a_higher_bit_rate(link, pipelines):
+    sender = pipelines.start_sender(
+        link.robot,
+        encoder="x265enc name=encoder tune=zerolatency speed-preset=ultrafast bitrate=300")
+    sender.wait_for_frames(1)
+    change_state(sender, Gst.State.READY)
+    sender.get_element("encoder").set_property("bitrate", 1500)
+    change_state(sender, Gst.State.PLAYING)
+    sender.wait_for_frames(1)
+    assert "vbv-maxrate=1500:" in sender.get_encoder_property("option-string")
