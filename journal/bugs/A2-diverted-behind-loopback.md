@@ -37,6 +37,8 @@ Datagrams that were `delivered` beyond those that the application read, with a r
 
 ## What stays open
 
+[A later fix](A2-sends-without-check.md) narrowed this list.
+
 - If another socket's owner reads the datagram before the daemon's next system call, all queues, drop counts and counters equal those after a read by the
   application. Only a privileged process can list the rules, so no fix keeps `delivered` for a prompt reader. An unrelated read during the send hides
   a diversion too.

@@ -22,7 +22,12 @@ notice. A limit on the rate of these readings is what checked sends already have
 The counter also names neither a socket nor a sender. If another process or worker overflows the socket between two readings, the daemon cannot tell
 whose datagram was dropped: either order leaves the same queue and the same counts. It then reports the gap, because a loss without one is worse.
 
+## Fix, in part
+
+Any two readings with the same `InErrors` now clear all sends between them, at no cost. And 512 checks are reserved for sends at which the socket may be
+full, so those to a prompt reader no longer use them up. The rate of checks is the same.
+
 ## Test
 
-`FullSocketTest.GapNoticeIsExactAboveRateOfCheckedSends` is expected to fail without `udp_diag`, and so is
-`WithoutUdpDiagTest.GapNoticeIsExactIfAnotherSenderOverflowsSocketDuringSend`.
+`FullSocketTest.GapNoticeIsExactAboveRateOfCheckedSends`.
+`WithoutUdpDiagTest.GapNoticeIsExactIfAnotherSenderOverflowsSocketDuringSend` is expected to fail.

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "daemon/channels/udp_channel.h"
+#include "daemon/private_network.h"
 #include "daemon/support.h"
 #include "known_issues/expected_failure.h"
 
@@ -36,6 +37,60 @@ class SlowInspector final : public SocketInspector {
  private:
   std::unique_ptr<SocketInspector> inspector_;
   int& listing_count_;
+};
+
+/// What a test observes and changes of its FilteringInspector.
+struct InspectorControls {
+  int lookup_count = 0;
+  int listing_count = 0;
+  Duration listing_duration{};
+  /// The sockets of this port always seem empty, as they are if a rule diverts their datagrams.
+  std::uint16_t diverted_port = 0;
+};
+
+class FilteringInspector final : public SocketInspector {
+ public:
+  FilteringInspector(std::unique_ptr<SocketInspector> inspector,
+                     std::shared_ptr<InspectorControls> controls)
+      : inspector_(std::move(inspector)), controls_(std::move(controls)) {}
+
+  std::optional<SocketSample> find_socket(const SocketAddress& source,
+                                          const SocketAddress& destination,
+                                          Duration max_age) override {
+    ++controls_->lookup_count;
+    auto sample = inspector_->find_socket(source, destination, max_age);
+    if (sample && destination.port == controls_->diverted_port) {
+      sample->queue_size = 0;
+    }
+    return sample;
+  }
+  std::optional<std::vector<ListedSocket>> list_sockets(PortRange ports) override {
+    ++controls_->listing_count;
+    std::this_thread::sleep_for(controls_->listing_duration);
+    std::vector<ListedSocket> sockets = inspector_->list_sockets(ports).value();
+    for (ListedSocket& socket : sockets) {
+      socket.sample.queue_size *= socket.local.port == controls_->diverted_port ? 0 : 1;
+    }
+    return sockets;
+  }
+  [[nodiscard]] Duration get_sample_interval() const override {
+    return inspector_->get_sample_interval();
+  }
+  TimePoint poll_change_time(TimePoint now) override { return inspector_->poll_change_time(now); }
+  std::optional<std::vector<ListedSocket>> poll_closed_sockets(PortRange ports) override {
+    return inspector_->poll_closed_sockets(ports);
+  }
+  [[nodiscard]] std::unique_ptr<SocketInspector> open_copy() const override {
+    if (controls_->listing_duration == 0s) {
+      return nullptr;
+    }
+    return std::make_unique<FilteringInspector>(inspector_->open_copy(),
+                                                std::make_shared<InspectorControls>(*controls_));
+  }
+
+ private:
+  std::unique_ptr<SocketInspector> inspector_;
+  std::shared_ptr<InspectorControls> controls_;
 };
 
 class EgressTrackerTest : public testing::TestWithParam<InspectorOpener>,
@@ -88,6 +143,13 @@ class EgressTrackerTest : public testing::TestWithParam<InspectorOpener>,
     return robots.emplace_back(*this, trackers.at(worker_index));
   }
 
+  /// Returns the index of a new worker whose inspector has `controls`.
+  std::size_t add_controlled_worker() {
+    trackers.emplace_back(std::make_unique<FilteringInspector>(GetParam()().value(), controls),
+                          InputCounterReader::open().value(), std::make_shared<BacklogRegistry>());
+    return trackers.size() - 1;
+  }
+
   /// Returns false if the daemon drops the datagram.
   bool write_datagram(Robot& robot) {
     const TimePoint deadline = io::read_host_time() + 1h;
@@ -137,6 +199,7 @@ class EgressTrackerTest : public testing::TestWithParam<InspectorOpener>,
   SequenceNumber next_sequence = 0;
   std::size_t read_count = 0;
   int listing_count = 0;
+  std::shared_ptr<InspectorControls> controls = std::make_shared<InspectorControls>();
   std::map<SequenceNumber, Disposition> dispositions;
   io::ReceiveBatch storage{256};
   io::Poller poller = io::Poller::open().value();
@@ -204,6 +267,46 @@ TEST_P(EgressTrackerTest, ListingsForChecksDoNotGrowWithNumberOfApplications) {
   std::this_thread::sleep_for(500ms);
   run_trackers();
   EXPECT_LT(listing_count, kApplicationCount / 2);
+}
+
+TEST_P(EgressTrackerTest, DiversionOfLastOfManyApplicationsIsNoticed) {
+  if (!has_private_network) {
+    GTEST_SKIP() << "other processes may read UDP sockets of this network namespace";
+  }
+  const std::size_t worker_index = add_controlled_worker();
+  std::deque<io::UdpSocket> applications;
+  while (applications.size() < 16) {
+    config.forward.reset();
+    applications.push_back(open_member());
+    add_robot(worker_index);
+  }
+  for (const std::size_t expected_count : {16, 15, 15}) {
+    std::this_thread::sleep_for(1s);
+    for (Robot& robot : robots) {
+      write_datagram(robot);
+    }
+    for (io::UdpSocket& application : applications) {
+      std::ignore = application.receive(storage);
+    }
+    EXPECT_EQ(count_delivered(applications.front()), expected_count);
+    controls->diverted_port = config.forward->port;
+  }
+}
+
+TEST_P(EgressTrackerTest, LaterDiversionOfGroupIsNoticed) {
+  if (!has_private_network) {
+    GTEST_SKIP() << "other processes may read UDP sockets of this network namespace";
+  }
+  io::UdpSocket application = open_member();
+  io::UdpSocket second = open_member();
+  Robot& robot = add_robot(add_controlled_worker());
+  for (const std::size_t expected_count : {1, 0, 0}) {
+    std::this_thread::sleep_for(250ms);
+    write_datagram(robot);
+    std::ignore = second.receive(storage);
+    EXPECT_EQ(count_delivered(application), expected_count);
+    controls->diverted_port = config.forward->port;
+  }
 }
 
 TEST_P(EgressTrackerTest, UncheckedSendsToBriefMemberAreNotDelivered) {
@@ -390,6 +493,72 @@ TEST_P(SharedBufferTest, DatagramsForMemberBetweenTwoListingsAreNotDelivered) {
   }
 }
 
+TEST_P(SharedBufferTest, WorkerDoesNotWaitForSlowListings) {
+  controls->listing_duration = 2ms;
+  io::UdpSocket application = open_member();
+  Robot& robot = add_robot(add_controlled_worker());
+  for (int count = 0; count < 10; ++count) {
+    write_datagram(robot);
+    ASSERT_EQ(count_delivered(application), 1);
+  }
+  EXPECT_EQ(controls->listing_count, 2);  // These show that listings are slow.
+}
+
+TEST_P(SharedBufferTest, LookupsDoNotGrowWithRateOfSends) {
+  const io::UdpSocket application = open_member();
+  EgressTracker& tracker = trackers.at(add_controlled_worker());
+  ChannelCounters counters;
+  EgressFlow flow = make_egress_flow(*config.forward, *config.forward, counters);
+  flow.is_direct = true;
+  ASSERT_TRUE(tracker.look_up_socket(io::read_host_time(), flow));
+
+  // All sends have the same time, so the result does not depend on the speed of the test.
+  const TimePoint now = io::read_host_time() + 1h;
+  for (int count = 0; count < 5000; ++count) {
+    ASSERT_EQ(tracker.check_send(now, flow, {}, lifetime), std::nullopt);
+    EgressTracker::prepare_send(now, flow);
+    tracker.handle_send(now, flow, {}, {});
+    EgressTracker::finish_send(flow);
+  }
+  EXPECT_LT(controls->lookup_count, 1000);
+}
+
+TEST_P(SharedBufferTest, SingleDivertedDatagramOfBurstIsNotDelivered) {
+  if (!has_private_network) {
+    GTEST_SKIP() << "other processes may read UDP sockets of this network namespace";
+  }
+  io::UdpSocket application = open_member();
+  Robot& robot = add_robot(add_controlled_worker());
+  const TimePoint start_time = io::read_host_time();
+  for (int count = 0; count < 20; ++count) {  // Only the first sends are checked.
+    write_datagram(robot);
+  }
+  controls->diverted_port = config.forward->port;
+  write_datagram(robot);
+  controls->diverted_port = 0;
+  if (io::read_host_time() > start_time + 200ms) {
+    GTEST_SKIP() << "the process was paused until LoopbackProbe read a socket again";
+  }
+  EXPECT_EQ(count_delivered(application), 20);
+}
+
+TEST_P(SharedBufferTest, QueuedDatagramsBesideUnjoinedMulticastAreDelivered) {
+  if (!has_private_network) {
+    GTEST_SKIP() << "the multicast needs a private network namespace";
+  }
+  io::UdpSocket application = open_member();
+  Robot& robot = add_robot();
+  // Multicast from this address stays on the loopback device.
+  io::UdpSocket neighbor = io::UdpSocket::open({parse_ip_address("127.0.0.1").value()}).value();
+  for (int count = 0; count < 250; ++count) {  // Only about half of the sends are checked.
+    ASSERT_EQ(neighbor.send_to(parse_socket_address("239.1.1.1:9").value(), to_payload("a")), 0);
+    write_datagram(robot);
+    write_datagram(robot);
+    std::ignore = application.receive(storage);
+  }
+  EXPECT_EQ(count_delivered(application), 500);
+}
+
 TEST_P(SharedBufferTest, WorkersDoNotOverfillSocketTogether) {
   io::UdpSocket application = open_member();
   for (std::size_t index = 0; index < trackers.size(); ++index) {
@@ -537,6 +706,38 @@ TEST(ReceiverRegistryTest, OneListingServesAllSockets) {
     }
   }
   EXPECT_EQ(listing_count, 1);
+}
+
+TEST(SocketChecksTest, SendWithoutCheckNeedsOneNearIt) {
+  SocketChecks checks;
+  EXPECT_EQ(checks.prove_no_diversion(kStart, kStart, checks.get_entry_time(kStart, 10ms)),
+            Proof::pending);
+  checks.add_growth(kStart);
+  const auto prove_at = [&](Duration time, Duration send_time) {
+    return checks.prove_no_diversion(kStart + time, kStart + send_time, kStart);
+  };
+  EXPECT_EQ(prove_at(10ms, 0ms), Proof::complete);
+  EXPECT_EQ(prove_at(200ms, 100ms), Proof::pending);
+  EXPECT_EQ(prove_at(600ms, 100ms), Proof::complete);
+  EXPECT_EQ(prove_at(2s, 700ms), Proof::pending);
+  checks.add_read(kStart + 750ms);
+  EXPECT_EQ(prove_at(750ms, 700ms), Proof::pending);
+  checks.add_read(kStart + 800ms);
+  EXPECT_EQ(prove_at(800ms, 700ms), Proof::complete);
+  checks.add_result(kStart + 900ms, ArrivalEvidence::Kind::diverted);
+  EXPECT_EQ(prove_at(900ms, 850ms), Proof::failed);
+  checks.add_read(kStart + 1s);  // It may be that of another socket.
+  EXPECT_EQ(checks.get_entry_time(kStart + 1s, 10ms), kStart + 800ms);
+}
+
+TEST(ReceiverGroupTest, DropDuringListingAffectsSendDuringIt) {
+  ReceiverGroup group;
+  const std::array members{ListedSocket{.sample = {.cookie = 1, .drop_count = 1}}};
+  group.update_members(kStart, members, 5ms);
+  group.update_members(kStart + 50ms, members, 5ms);
+  EXPECT_EQ(group.prove_others_drained(2, {}, kStart + 4ms), Proof::failed);
+  EXPECT_EQ(group.prove_others_drained(2, {}, kStart + 6ms), Proof::complete);
+  EXPECT_EQ(group.prove_others_drained(2, {}, kStart + 51ms), Proof::pending);
 }
 
 TEST(ReceiverGroupTest, MemberMustReadWhatItHadQueuedAfterSend) {

@@ -304,7 +304,7 @@ class FullSocketTest : public UdpChannelTest, public testing::WithParamInterface
   void TearDown() override { has_udp_diag = true; }
 
   /// Reads until each sequence number from `first_sequence` was in a datagram or in a gap notice.
-  /// Returns how many were reported twice.
+  /// Returns how many were reported twice. The earlier numbers have already been reported once.
   std::size_t count_repeated_reports(SequenceNumber first_sequence = 0) {
     std::set<SequenceNumber> reported;
     std::size_t repeated_count = 0;
@@ -314,11 +314,9 @@ class FullSocketTest : public UdpChannelTest, public testing::WithParamInterface
         const auto first =
             wire::ByteReader{packet.bytes.subspan(16)}.read_integer<SequenceNumber>();
         for (SequenceNumber sequence = first; sequence < first + count; ++sequence) {
-          repeated_count += reported.insert(sequence).second ? 0 : 1;
+          repeated_count += sequence >= first_sequence && reported.insert(sequence).second ? 0 : 1;
         }
       }
-      // An inexact notice for earlier datagrams may arrive late.
-      reported.erase(reported.begin(), reported.lower_bound(first_sequence));
       return reported.size() == next_sequence - first_sequence;
     });
     return repeated_count;
@@ -347,15 +345,9 @@ TEST_P(FullSocketTest, EachDatagramIsEitherReadOrInGapNotice) {
 }
 
 TEST_P(FullSocketTest, GapNoticeIsExactAboveRateOfCheckedSends) {
-  const TimePoint start_time = io::read_host_time();
-  std::size_t repeated_count = 0;
-  const bool uses_udp_diag = open_sock_diag_inspector().has_value();
-  const int burst_count = uses_udp_diag ? 3 : 20;  // A notice may be exact by chance.
-  for (int burst_index = 0; burst_index < burst_count && repeated_count == 0; ++burst_index) {
-    if (!uses_udp_diag && io::read_host_time() > start_time + 2s) {
-      GTEST_SKIP() << "the process is too slow to exceed the rate of checked sends";
-    }
-    for (int index = 0; index < 600; ++index) {  // Uses up the checks.
+  for (int burst_index = 0; burst_index < 3; ++burst_index) {
+    std::this_thread::sleep_for(500ms);          // Restores the reserved checks.
+    for (int index = 0; index < 600; ++index) {  // Uses up the others.
       write_channel("read");
       read_application(1);
     }
@@ -363,13 +355,7 @@ TEST_P(FullSocketTest, GapNoticeIsExactAboveRateOfCheckedSends) {
     for (int index = 0; index < 200; ++index) {
       write_channel(std::string(1200, 'x'));
     }
-    repeated_count = count_repeated_reports(first_sequence);
-  }
-  if (uses_udp_diag) {
-    EXPECT_EQ(repeated_count, 0);
-  } else {
-    expect_known_issue("A gap notice can include a datagram that was read", repeated_count == 0,
-                       "read datagrams are in a gap notice");
+    EXPECT_EQ(count_repeated_reports(first_sequence), 0);
   }
 }
 
@@ -385,8 +371,23 @@ class DiversionTest : public UdpChannelTest, public testing::WithParamInterface<
     }
     has_udp_diag = GetParam();
     application = open_application({.reuses_port = true});
+    inspector = open_socket_inspector().value();
   }
   void TearDown() override { has_udp_diag = true; }
+
+  /// Returns once the kernel has reported the closure, if it makes such reports.
+  void close_socket(std::optional<io::UdpSocket>& socket) {
+    const std::uint16_t port = application.get_local_address().port;
+    std::ignore = inspector->poll_closed_sockets({port, port});
+    socket.reset();
+    for (const TimePoint end = io::read_host_time() + 20s; io::read_host_time() < end;) {
+      const auto closed = inspector->poll_closed_sockets({port, port});
+      if (!closed || !closed->empty()) {
+        return;
+      }
+    }
+    FAIL() << "the closure was not reported";
+  }
 
   void write_diverted_datagram(bool is_read_by_other_socket = false) {
     std::optional<io::UdpSocket> member;
@@ -403,12 +404,14 @@ class DiversionTest : public UdpChannelTest, public testing::WithParamInterface<
       if (is_read_by_other_socket) {
         EXPECT_EQ(member.value().receive(storage).size(), 1);
       }
-      member.reset();
+      close_socket(member);
     };
     std::this_thread::sleep_for(20ms);  // The next send is then checked.
     write_channel("diverted");
     ports.flush();
   }
+
+  std::unique_ptr<SocketInspector> inspector;
 };
 
 TEST_P(DiversionTest, SingleDivertedDatagramIsUnknown) {
@@ -443,6 +446,11 @@ TEST_P(DiversionTest, DivertedDatagramIsUnknownIfAnotherSocketIsReadDuringItsSen
   open_channel();
   write_diverted_datagram(true);
   ASSERT_TRUE(application.receive(storage).empty());
+  if (open_sock_diag_inspector()) {
+    EXPECT_THAT(list_dispositions(),
+                ElementsAre(testing::AnyOf(Disposition::unknown, Disposition::unobserved)));
+    return;
+  }
   expect_known_issue("A rule behind the loopback device diverts datagrams unnoticed",
                      list_dispositions().at(0) != Disposition::delivered,
                      "the diverted datagram is delivered");

@@ -1,10 +1,12 @@
 """Helpers for the tests of UDP channels."""
 
 import json
+import sys
 import time
 from collections import namedtuple
 
-from daemons import wait_until
+from daemons import Fleet, wait_until
+from namespaces import Host
 
 ROBOT_ADDRESS = "127.0.0.1:5000"
 
@@ -51,6 +53,14 @@ def attach_application_host(network):
 def open_application(fleet, host, ip_address="0.0.0.0", port=6000):
     with host.enter_network():
         return fleet.open_application(ip_address, port)
+
+
+def start_prompt_reader(fleet: Fleet, host: Host) -> None:
+    """Start an application that has often read a datagram before the daemon sees it queued."""
+    program = ("import socket\nserver = socket.socket(type=socket.SOCK_DGRAM)\n"
+               "server.bind(('127.0.0.1', 6000)); print('bound', flush=True)\n"
+               "while True: server.recv(100)")
+    fleet.start_process("reader", *host.prefix, sys.executable, "-c", program).wait_for_log("bound")
 
 
 class Uplink(namedtuple("Uplink", "client robot gateway")):

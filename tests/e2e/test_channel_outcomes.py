@@ -11,17 +11,10 @@ import time
 import pytest
 
 from channel_checks import (ROBOT_ADDRESS, add_rule, attach_application_host, get_drop_count,
-                            open_application, reconcile_logs, send_until_dropped, start_uplink)
+                            open_application, reconcile_logs, send_until_dropped,
+                            start_prompt_reader, start_uplink)
 from daemons import Fleet, send_until_received, wait_until
-from namespaces import Host, Network
-
-
-def start_prompt_reader(fleet: Fleet, host: Host) -> None:
-    """Start an application that has often read a datagram before the daemon sees it queued."""
-    program = ("import socket\nserver = socket.socket(type=socket.SOCK_DGRAM)\n"
-               "server.bind(('127.0.0.1', 6000)); print('bound', flush=True)\n"
-               "while True: server.recv(100)")
-    fleet.start_process("reader", *host.prefix, sys.executable, "-c", program).wait_for_log("bound")
+from namespaces import Network
 
 
 def test_published_container_port_confirms_nothing(fleet, network):

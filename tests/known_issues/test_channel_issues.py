@@ -6,8 +6,8 @@ import sys
 import pytest
 
 from channel_checks import (ROBOT_ADDRESS, Uplink, add_rule, attach_application_host,
-                            open_application, start_uplink)
-from daemons import Fleet
+                            open_application, start_prompt_reader, start_uplink)
+from daemons import Fleet, wait_until
 from expected_failure import check_promise, known_issue
 from namespaces import Network
 
@@ -16,7 +16,7 @@ from namespaces import Network
 def test_rare_discards_of_an_ingress_filter_are_not_delivered(fleet: Fleet,
                                                               network: Network) -> None:
     host = network.gateway
-    server = open_application(fleet, host)
+    start_prompt_reader(fleet, host)
     uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
     try:
         host.run_script("nft 'add table netdev test; add chain netdev test rules "
@@ -24,33 +24,50 @@ def test_rare_discards_of_an_ingress_filter_are_not_delivered(fleet: Fleet,
                         "udp dport 6000 numgen inc mod 1000 15 drop; }'")
     except subprocess.CalledProcessError:
         pytest.skip("the kernel has no ingress hook")
-    delivered_count = uplink.send_datagrams(400, server, burst_size=20)
-    check_promise(delivered_count <= len(server.history), f"{delivered_count} are delivered")
+    delivered_count = uplink.send_datagrams(400, burst_size=20)
+    check_promise(delivered_count < 400, f"{delivered_count} are delivered")
+
+
+@known_issue("A rule behind the loopback device diverts datagrams unnoticed")
+def test_diverted_datagrams_beside_another_reader_are_not_delivered(fleet: Fleet,
+                                                                    network: Network) -> None:
+    host = network.gateway
+    server = open_application(fleet, host)
+    open_application(fleet, host, port=6001)
+    uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
+    wait_until(lambda: uplink.send_datagrams(20, server), "datagrams are delivered")
+    program = ("import socket\nother = socket.socket(type=socket.SOCK_DGRAM)\n"
+               "other.bind(('127.0.0.1', 9)); print('bound', flush=True)\n"
+               "while True: other.sendto(b'', ('127.0.0.1', 9)); other.recv(1)")
+    fleet.start_process("other", *host.prefix, sys.executable, "-c", program).wait_for_log("bound")
+    add_rule(host, "filter", "input", "udp dport 6000 udp dport set 6001")
+    delivered_count = uplink.send_datagrams(100, server)
+    check_promise(delivered_count == 0, f"{delivered_count} are delivered")
 
 
 @known_issue("Some read datagrams of a UDP channel stay unknown")
 def test_datagrams_beside_a_discarded_flood_are_delivered(fleet: Fleet, network: Network) -> None:
     host = network.gateway
     add_rule(host, "filter", "input", "udp dport 9 drop")
-    server = open_application(fleet, host)
+    start_prompt_reader(fleet, host)
     uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
     program = ("import socket\nsender = socket.socket(type=socket.SOCK_DGRAM)\n"
                "while True: sender.sendto(b'', ('127.0.0.1', 9))")
     fleet.start_process("flood", *host.prefix, sys.executable, "-c", program)
-    delivered_count = uplink.send_datagrams(1000, server, burst_size=20)
-    check_promise(delivered_count == len(server.history), f"{delivered_count} are delivered")
+    delivered_count = uplink.send_datagrams(1000, burst_size=20)
+    check_promise(delivered_count == 1000, f"{delivered_count} are delivered")
 
 
 @known_issue("Some read datagrams of a UDP channel stay unknown")
 def test_datagrams_beside_unjoined_multicast_are_delivered(fleet: Fleet, network: Network) -> None:
     host, neighbor = network.gateway, attach_application_host(network)
-    server = open_application(fleet, host)
+    start_prompt_reader(fleet, host)
     uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
     program = ("import socket, time\nsender = socket.socket(type=socket.SOCK_DGRAM)\n"
                "while True: sender.sendto(b'', ('239.1.1.1', 9)); time.sleep(0.001)")
     fleet.start_process("multicast", *neighbor.prefix, sys.executable, "-c", program)
-    delivered_count = uplink.send_datagrams(2000, server, burst_size=20)
-    check_promise(delivered_count == len(server.history), f"{delivered_count} are delivered")
+    delivered_count = uplink.send_datagrams(2000, burst_size=20)
+    check_promise(delivered_count == 2000, f"{delivered_count} are delivered")
 
 
 @known_issue("Some read datagrams of a UDP channel stay unknown")

@@ -10,6 +10,7 @@
 
 #include "base/duration_math.h"
 #include "base/ring_queue.h"
+#include "daemon/channels/background_lister.h"
 #include "daemon/channels/stall_timeout.h"
 #include "mpdgram/address.h"
 
@@ -49,8 +50,8 @@ struct ConsumerBacklog {
   StallTimeoutEstimator stall_timeout;
 };
 
-/// Gives all workers the same ConsumerBacklog for a socket, and the ICMP errors that any of them
-/// got. Thread-safe.
+/// Gives all workers the same ConsumerBacklog for a socket, the same BackgroundLister, and the ICMP
+/// errors that any of them got. Thread-safe.
 class BacklogRegistry {
  public:
   [[nodiscard]] std::shared_ptr<ConsumerBacklog> find_or_create_backlog(std::uint64_t cookie);
@@ -59,8 +60,10 @@ class BacklogRegistry {
   void add_error(TimePoint now, const SocketAddress& destination);
   /// Returns the time of the latest error of `destination`, if that was recent.
   [[nodiscard]] TimePoint get_error_time(const SocketAddress& destination);
+  [[nodiscard]] std::shared_ptr<BackgroundLister> get_lister() const { return lister_; }
 
  private:
+  std::shared_ptr<BackgroundLister> lister_ = std::make_shared<BackgroundLister>();
   std::mutex mutex_;
   absl::flat_hash_map<std::uint64_t, std::weak_ptr<ConsumerBacklog>> backlogs_;
   std::map<SocketAddress, TimePoint> error_times_;

@@ -29,6 +29,10 @@ struct EgressFlow {
   std::unique_ptr<ConsumerShare> share;  ///< Of `socket`.
   std::uint64_t failed_check_count = 0;  ///< Since a checked send last proved its arrival.
   TimePoint lookup_time = kDistantPast;
+  bool is_lookup_omitted = false;  ///< For the current send, although `socket` may be outdated.
+  /// Of `socket`, if the current send has a lookup, and the version of its backlog before that.
+  std::optional<std::size_t> lookup_queue_size;
+  std::uint64_t lookup_backlog_version = 0;
   TimePoint error_time = kDistantPast;
 };
 
@@ -49,6 +53,8 @@ struct SentDatagram {
   ArrivalEvidence evidence;
   Epoch epoch = 0;
   SequenceNumber sequence = 0;
+  bool is_lookup_omitted = false;
+  TimePoint entry_time;          ///< SocketChecks::get_entry_time after the send.
   std::uint64_t end_offset = 0;  ///< In its ConsumerQueue.
   /// Like `end_offset`, in the sum of the queue's observed decreases, which assumes no arrival.
   std::uint64_t drain_offset = 0;

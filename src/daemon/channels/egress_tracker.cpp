@@ -21,8 +21,18 @@ constexpr Duration kIcmpTimeout = 50ms;
 constexpr int kReadinessAgeFactor = 20;
 /// The socket of an application that polls is rarely empty, so a recent read counts too.
 constexpr Duration kReadinessTimeout = 500ms;
+/// For this long after a sign that sockets come and go, each send has a lookup.
+constexpr Duration kReceiverChangeValidity = 1s;
 
 }  // namespace
+
+/// A lookup for each send would take up to a fifth of a busy worker's time. Above kLookupLimit, the
+/// listings and the reports of closed sockets show instead which sockets may have a datagram.
+bool EgressTracker::can_omit_lookup(TimePoint now) const {
+  return !observers_.second_lookup_limiter.has_token(now, kLookupLimit) &&
+         now >= std::max(receiver_change_time_, observers_.receivers.get_report_failure_time()) +
+                    kReceiverChangeValidity;
+}
 
 bool EgressTracker::refresh_flow(TimePoint now, EgressFlow& flow, const SendSize& size) {
   const Duration interval = observers_.inspector->get_sample_interval();
@@ -30,13 +40,16 @@ bool EgressTracker::refresh_flow(TimePoint now, EgressFlow& flow, const SendSize
     flow.socket->refresh_sample(now, interval, size);
   }
   // Another socket may join the address, and close again, between two listings.
-  const bool is_lookup_due = flow.socket
-                                 ? observers_.inspector->poll_change_time(now) > flow.lookup_time ||
-                                       flow.socket->is_closed() ||
-                                       flow.socket->get_join_time() > flow.lookup_time ||
-                                       now >= flow.lookup_time + kLookupInterval
-                                 : now < flow.error_time + kIcmpErrorValidity ||
-                                       now >= flow.lookup_time + kClosedPortProbeInterval;
+  const bool may_have_changed =
+      flow.socket && observers_.inspector->poll_change_time(now) > flow.lookup_time;
+  flow.is_lookup_omitted = may_have_changed && can_omit_lookup(now);
+  flow.lookup_queue_size.reset();
+  const bool is_lookup_due = flow.socket ? (may_have_changed && !flow.is_lookup_omitted) ||
+                                               flow.socket->is_closed() ||
+                                               flow.socket->get_join_time() > flow.lookup_time ||
+                                               now >= flow.lookup_time + kLookupInterval
+                                         : now < flow.error_time + kIcmpErrorValidity ||
+                                               now >= flow.lookup_time + kClosedPortProbeInterval;
   if (is_lookup_due && look_up_socket(now, flow, interval)) {
     flow.socket->refresh_sample(now, interval, size);  // The socket may already be stalled.
   }
@@ -108,6 +121,8 @@ void EgressTracker::remove_flow(EgressFlow& flow) {
 
 bool EgressTracker::look_up_socket(TimePoint now, EgressFlow& flow, Duration max_age) {
   flow.lookup_time = now;
+  flow.is_lookup_omitted = false;
+  flow.lookup_backlog_version = flow.socket ? flow.socket->get_backlog_version() : 0;
   const auto sample =
       flow.is_local ? observers_.inspector->find_socket(flow.source, flow.destination, max_age)
                     : std::nullopt;
@@ -121,7 +136,10 @@ bool EgressTracker::look_up_socket(TimePoint now, EgressFlow& flow, Duration max
     socket = std::make_shared<ObservedSocket>(
         now, flow, *sample, backlogs_->find_or_create_backlog(sample->cookie), observers_);
   }
-  if (flow.socket != socket) {
+  if (flow.socket == socket) {
+    flow.lookup_queue_size = sample->queue_size;
+  } else {
+    receiver_change_time_ = flow.socket ? now : receiver_change_time_;
     flow.socket = socket;
     flow.share = std::make_unique<ConsumerShare>(backlogs_->find_or_create_backlog(sample->cookie));
   }

@@ -24,7 +24,7 @@ class EgressTracker {
   /// the datagrams of all.
   EgressTracker(std::unique_ptr<SocketInspector> inspector, InputCounterReader counter_reader,
                 std::shared_ptr<BacklogRegistry> backlogs)
-      : observers_(std::move(inspector), std::move(counter_reader)),
+      : observers_(std::move(inspector), std::move(counter_reader), backlogs->get_lister()),
         backlogs_(std::move(backlogs)) {}
   EgressTracker(const EgressTracker&) = delete;
   EgressTracker& operator=(const EgressTracker&) = delete;
@@ -70,6 +70,7 @@ class EgressTracker {
  private:
   /// Brings the socket of `flow` and its sample up to date. Returns false for a closed local port.
   [[nodiscard]] bool refresh_flow(TimePoint now, EgressFlow& flow, const SendSize& size);
+  [[nodiscard]] bool can_omit_lookup(TimePoint now) const;
   void sweep_sockets(TimePoint now);
   void settle_unobserved(const SentDatagram& datagram);
 
@@ -82,6 +83,7 @@ class EgressTracker {
   RingQueue<SentDatagram> unobserved_;
   TimePoint next_timeout_ = kNever;
   TimePoint sweep_time_ = kDistantPast;
+  TimePoint receiver_change_time_ = kDistantPast;  ///< A lookup found another socket for a flow.
   bool has_logged_unobserved_ = false;
 };
 

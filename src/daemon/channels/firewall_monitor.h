@@ -9,10 +9,12 @@
 // between two checks without a proof (journal/egress-confirmation.md).
 
 #include <array>
+#include <deque>
 
 #include "base/duration_math.h"
 #include "base/rate_limiter.h"
 #include "daemon/channels/discard_history.h"
+#include "daemon/channels/proof.h"
 
 namespace mpdgram::daemon {
 
@@ -28,7 +30,6 @@ struct ArrivalEvidence {
   };
 
   Kind kind = Kind::doubtful;
-  bool may_have_overflowed = true;  ///< False if no socket dropped a datagram during the send.
 };
 
 /// The results of the checked sends to one application socket.
@@ -46,13 +47,34 @@ class SocketChecks {
   /// Returns true if the latest checks suggest that an unchecked send arrives.
   [[nodiscard]] bool predicts_arrival() const;
 
+  /// A queue on the address has grown by `now`.
+  void add_growth(TimePoint now);
+  /// Some socket was read during a checked send at `now`.
+  void add_read(TimePoint now);
+  /// Returns the time of the latest of those signs that datagrams enter the socket, or `now` if
+  /// that is within `check_interval`. A single read counts for no longer.
+  [[nodiscard]] TimePoint get_entry_time(TimePoint now, Duration check_interval) const {
+    return now <= std::max(entry_time_, read_time_) + check_interval ? now : entry_time_;
+  }
+  /// Proves that no rule diverted the sends at `send_time`, when get_entry_time was `entry_time`.
+  /// If that is earlier, they wait for a later check.
+  [[nodiscard]] Proof prove_no_diversion(TimePoint now, TimePoint send_time,
+                                         TimePoint entry_time) const;
+
  private:
   double failure_ratio_ = 0;
   TimePoint missing_time_ = kDistantPast;
   TimePoint diversion_time_ = kDistantPast;
   TimePoint repeated_diversion_time_ = kDistantPast;
   TimePoint proven_time_ = kDistantPast;
+  TimePoint entry_time_ = kDistantPast;
+  TimePoint read_time_ = kDistantPast;
+  int read_count_ = 0;           ///< Since the latest diversion or growth.
+  int doubtful_read_count_ = 0;  ///< This many reads are no sign of an entry.
 };
+
+/// Each has tokens that the lower ones cannot use up.
+enum class CheckPriority : std::uint8_t { normal, high, highest };
 
 /// The counters of the network namespace, as one worker has read them.
 class FirewallMonitor {
@@ -61,27 +83,40 @@ class FirewallMonitor {
 
   /// Reads the counters until they show what was discarded up to `time`, if they do so soon.
   void update_history(AddressFamily family, TimePoint time);
-  /// Returns true if the worker has time to check the next send. It spends more while packets are
-  /// discarded, and on a send that `is_important`.
-  [[nodiscard]] bool allow_check(TimePoint now, AddressFamily family, bool is_important);
+  /// Returns true if the worker has time to check the next send. While packets are discarded,
+  /// `priority` is at least high.
+  [[nodiscard]] bool allow_check(TimePoint now, AddressFamily family, CheckPriority priority);
+  /// Returns true if `count` sends of `priority`, which is above normal, can be checked now.
+  [[nodiscard]] bool has_checks(TimePoint now, CheckPriority priority, std::size_t count) const;
   /// These two precede and follow a checked send.
   void start_check(AddressFamily family);
   [[nodiscard]] ArrivalEvidence finish_check(AddressFamily family, TimePoint send_time);
   /// Returns true if any UDP socket was read between start_check and the latest reading.
   [[nodiscard]] bool has_reads_since_check(AddressFamily family) {
-    return get_state(family).counters.udp_read_count != initial_read_count_;
+    return get_state(family).counters.udp_read_count != get_state(family).initial_read_count;
   }
   void read_counters(AddressFamily family);
+  /// Returns true if the readings show that no UDP socket dropped a datagram from `start_time` to
+  /// `end_time`.
+  [[nodiscard]] bool excludes_overflow(AddressFamily family, TimePoint start_time,
+                                       TimePoint end_time);
 
   [[nodiscard]] const DiscardHistory& get_history(AddressFamily family) {
     return get_state(family).history;
   }
 
  private:
+  struct Interval {
+    TimePoint start_time;
+    TimePoint end_time;
+  };
   struct FamilyState {
     TimePoint read_time = kDistantPast;
     InputCounters counters;
     DiscardHistory history;
+    std::int64_t initial_read_count = 0;  ///< At start_check.
+    /// Those in which a UDP socket may have dropped a datagram, up to `read_time`.
+    std::deque<Interval> overflow_intervals;
   };
 
   [[nodiscard]] FamilyState& get_state(AddressFamily family) {
@@ -89,7 +124,6 @@ class FirewallMonitor {
   }
 
   InputCounterReader reader_;
-  std::int64_t initial_read_count_ = 0;  ///< At start_check.
   RateLimiter check_limiter_;
   RateLimiter extra_check_limiter_;
   RateLimiter repetition_limiter_;

@@ -13,8 +13,14 @@ constexpr Duration kDiscardProofTimeout = 250ms;
 /// on average, whatever the number of its applications.
 constexpr int kDiversionCheckIntervalFactor = 2;
 constexpr int kDiversionCheckBurstSize = 4;
-/// For the lookups after unchecked sends, which then cost a worker about 1% of a core.
-constexpr RateLimit kSecondLookupLimit{.events_per_second = 5000, .burst_size = 256};
+/// A socket may borrow the listings of up to kMaxListingAdvance, in proportion to the time since
+/// its latest one, up to kMaxListingWait. The same sockets would otherwise always come first.
+constexpr Duration kMaxListingAdvance = 400ms;
+constexpr Duration kMaxListingWait = 1s;
+/// A check stands for the sends to its socket within at least this time.
+constexpr Duration kMinCheckInterval = 10ms;
+/// After this time without a sign that datagrams enter a socket, its check precedes others.
+constexpr Duration kMaxCheckInterval = 50ms;
 
 }  // namespace
 
@@ -51,6 +57,9 @@ void ObservedSocket::take_sample(TimePoint now, std::optional<TimePoint> min_lis
     drop_time_ = sample->drop_count != previous.drop_count ? sample_time : drop_time_;
     drained_size_ += previous.queue_size - std::min(previous.queue_size, sample->queue_size);
     may_have_received_ |= sample->may_have_received;
+    if (sample->queue_size > previous.queue_size) {
+      checks_.add_growth(sample_time);
+    }
     queue_.handle_sample(now, *sample);
   }
   lock.unlock();
@@ -64,8 +73,9 @@ void ObservedSocket::collect_arrivals(TimePoint now, TimePoint sample_time) {
   const Duration delay = loopback_.measure_delay(sample_time);
   while (!unsampled_.empty() && unsampled_.front().send_time + delay <= sample_time) {
     SentDatagram datagram = unsampled_.pop_front();
-    if (!is_closed_ &&
-        (drop_time_ < datagram.send_time || !datagram.evidence.may_have_overflowed)) {
+    if (!is_closed_ && (drop_time_ < datagram.send_time ||
+                        firewall_.excludes_overflow(destination_.family, datagram.send_time,
+                                                    datagram.send_time + delay))) {
       datagram.end_offset = queue_.get_write_offset();
       datagram.drain_offset = drained_size_ + queue_.get_sample().queue_size;
       unread_.push_back(std::move(datagram));
@@ -106,14 +116,40 @@ std::optional<ChannelDropReason> ObservedSocket::check_notice(TimePoint now, Egr
   return is_urgent ? std::nullopt : check_send(now, flow, size, kDefaultLifetime);
 }
 
+CheckPriority ObservedSocket::get_check_priority(TimePoint now, const EgressFlow& flow) const {
+  if (now > check_time_ + kMaxCheckInterval &&
+      checks_.get_entry_time(now, kMaxCheckInterval) < now) {
+    return CheckPriority::highest;
+  }
+  if (!must_locate_overflow(flow)) {
+    return CheckPriority::normal;
+  }
+  return queue_.may_be_full() || queue_.is_nearly_full() ? CheckPriority::highest
+                                                         : CheckPriority::high;
+}
+
+bool ObservedSocket::needs_single_sends(const EgressFlow& flow, std::size_t count) const {
+  if (!must_locate_overflow(flow)) {
+    return false;
+  }
+  const TimePoint now = io::read_host_time();
+  return firewall_.has_checks(now, get_check_priority(now, flow), count);
+}
+
 void ObservedSocket::prepare_send(TimePoint now, const EgressFlow& flow) {
   has_other_receiver_ = false;
   // A single failure is usually that of another packet, so it is checked again at once.
   is_send_checked_ = flow.failed_check_count == 1 ||
-                     firewall_.allow_check(now, destination_.family, must_locate_overflow(flow));
+                     firewall_.allow_check(now, destination_.family, get_check_priority(now, flow));
   if (is_send_checked_) {
     firewall_.start_check(destination_.family);
     queue_size_before_send_ = read_queue_size(flow);
+    check_time_ = now;
+  } else {
+    // Another worker may have finished a send since the lookup.
+    const bool is_current = flow.lookup_queue_size && has_fast_samples() &&
+                            flow.lookup_backlog_version == queue_.get_backlog_version();
+    queue_size_before_send_ = is_current ? flow.lookup_queue_size : std::nullopt;
   }
   queue_.prepare_send(is_send_checked_ ? queue_size_before_send_ : std::nullopt);
 }
@@ -121,20 +157,21 @@ void ObservedSocket::prepare_send(TimePoint now, const EgressFlow& flow) {
 void ObservedSocket::handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
                                  std::span<const Delivery> deliveries) {
   const ArrivalEvidence evidence = collect_evidence(send_time, flow);
+  const bool is_lookup_omitted = flow.is_lookup_omitted && !is_send_checked_;
   queue_.handle_send(size, evidence.kind >= ArrivalEvidence::Kind::predicted &&
-                               !group_->has_several_members(flow.source));
+                               !is_lookup_omitted && !may_share_address(flow.source));
+  const TimePoint entry_time = checks_.get_entry_time(
+      send_time, std::max(kMinCheckInterval, get_diversion_listing_interval()));
   for (const Delivery& delivery : deliveries) {
     flow.share->add_datagram(delivery.payload.size());
     unsampled_.push_back({delivery.receipt, &flow, send_time, delivery.payload.size(), evidence,
-                          delivery.epoch, delivery.sequence});
+                          delivery.epoch, delivery.sequence, is_lookup_omitted, entry_time});
   }
 }
 
-/// Returns nothing if a sample takes longer than a waiting application needs to read.
 std::optional<std::size_t> ObservedSocket::read_queue_size(const EgressFlow& flow) {
-  const auto sample = inspector_.get_sample_interval() == kMinSampleInterval
-                          ? inspector_.find_socket(flow.source, destination_, {})
-                          : std::nullopt;
+  const auto sample =
+      has_fast_samples() ? inspector_.find_socket(flow.source, destination_, {}) : std::nullopt;
   if (sample && sample->cookie == queue_.get_sample().cookie) {
     return sample->queue_size;
   }
@@ -142,39 +179,105 @@ std::optional<std::size_t> ObservedSocket::read_queue_size(const EgressFlow& flo
   return std::nullopt;
 }
 
-/// Returns true if a send without a reading before it may be followed by a listing. Only an empty
-/// queue is then a proof. The repetition of a failed check has tokens in reserve.
-bool ObservedSocket::allow_diversion_listing(TimePoint send_time, const EgressFlow& flow) {
-  const Duration interval = kDiversionCheckIntervalFactor * inspector_.get_sample_interval();
-  const bool is_repetition = flow.failed_check_count == 1;
-  const RateLimit limit{.events_per_second = std::max(1, static_cast<int>(1s / interval)),
-                        .burst_size = (is_repetition ? 2 : 1) * kDiversionCheckBurstSize};
-  return queue_.get_sample().queue_size == 0 &&
-         (is_repetition || send_time >= diversion_check_time_ + interval) &&
-         diversion_listing_limiter_.take_token(send_time, limit);
+Duration ObservedSocket::get_diversion_listing_interval() const {
+  return has_fast_samples() ? receivers_.get_listing_interval()
+                            : kDiversionCheckIntervalFactor * inspector_.get_sample_interval();
 }
 
-/// Returns true if the checked send has not entered the socket: its queue has not grown, although
-/// no socket was read. A rule in `prerouting` or `input` can select another socket or a closed
-/// port, which neither the frame nor the count of discarded packets shows.
-bool ObservedSocket::detect_diversion(TimePoint send_time, const EgressFlow& flow) {
-  // ReceiverGroup accounts for a datagram that enters another member.
-  if (firewall_.has_reads_since_check(destination_.family) ||
-      group_->has_several_members(flow.source) ||
-      (!queue_size_before_send_ && !allow_diversion_listing(send_time, flow))) {
+/// Returns true if a listing may follow the send. The repetition of a failed check has tokens in
+/// reserve.
+bool ObservedSocket::allow_diversion_listing(TimePoint send_time, const EgressFlow& flow) {
+  const Duration interval = get_diversion_listing_interval();
+  const bool is_repetition = flow.failed_check_count == 1;
+  const Duration wait =
+      is_repetition ? std::max(kMaxListingWait, interval) : send_time - diversion_check_time_;
+  const auto borrowed_count = static_cast<int>(kMaxListingAdvance / interval *
+                                               std::min(wait, kMaxListingWait) / kMaxListingWait);
+  const RateLimit limit{
+      .events_per_second = std::max(1, static_cast<int>(1s / interval)),
+      .burst_size = (is_repetition ? 2 : 1) * kDiversionCheckBurstSize + borrowed_count};
+  if (wait < interval || !diversion_listing_limiter_.take_token(send_time, limit)) {
     return false;
   }
   diversion_check_time_ = send_time;
-  const auto sample = inspector_.find_socket(source_, destination_, {});
-  if (!sample || sample->queue_size > queue_size_before_send_.value_or(0) ||
-      sample->drop_count != queue_.get_sample().drop_count) {
+  return true;
+}
+
+/// Proves that a queue on the address has grown by the latest send. The proof fails if none can
+/// hold the datagram.
+Proof ObservedSocket::prove_queued(const EgressFlow& flow) {
+  const auto sample = inspector_.find_socket(flow.source, destination_, {});
+  if (!sample || sample->drop_count != queue_.get_sample().drop_count) {
+    return Proof::pending;
+  }
+  if (!may_share_address(flow.source)) {
+    return sample->queue_size > queue_size_before_send_.value_or(0) ? Proof::complete
+                                                                    : Proof::failed;
+  }
+  // A lookup ignores the steering program of a group, so any member may have the datagram.
+  auto members = inspector_.list_sockets({destination_.port, destination_.port});
+  if (!members) {
+    return Proof::pending;
+  }
+  std::erase_if(*members, [&](const ListedSocket& member) {
+    const std::size_t previous_size =
+        member.sample.cookie == sample->cookie ? queue_size_before_send_.value_or(0) : 0;
+    return member.sample.queue_size <= previous_size || !member.accepts_source(flow.source) ||
+           !member.accepts_destination(destination_);
+  });
+  if (members->empty()) {
+    return Proof::failed;
+  }
+  const auto has_changed = [&](const ListedSocket& member) {
+    return !group_->has_queue_size(member.sample);
+  };
+  return std::ranges::any_of(*members, has_changed) ? Proof::complete : Proof::pending;
+}
+
+/// Returns true if the latest send has entered no socket on the address: no queue has grown,
+/// although no socket was read. A rule in `prerouting` or `input` can select another socket or a
+/// closed port, which neither the frame nor the count of discarded packets shows.
+bool ObservedSocket::detect_diversion(TimePoint send_time, const EgressFlow& flow) {
+  const bool is_shared = may_share_address(flow.source);
+  // Without a reading before the send, only an empty queue shows a diversion.
+  if (firewall_.has_reads_since_check(destination_.family) ||
+      (!is_shared && !queue_size_before_send_ && queue_.get_sample().queue_size > 0) ||
+      ((is_shared || !queue_size_before_send_) && !allow_diversion_listing(send_time, flow))) {
+    return false;
+  }
+  const Proof proof = prove_queued(flow);
+  if (proof == Proof::complete) {
+    checks_.add_growth(send_time);
     return false;
   }
   // A receive call frees the datagram's memory shortly before it counts the read.
   firewall_.read_counters(destination_.family);
   firewall_.read_counters(destination_.family);
-  return !firewall_.has_reads_since_check(destination_.family) &&
+  return proof == Proof::failed && !firewall_.has_reads_since_check(destination_.family) &&
          loopback_.measure_delay(send_time, true) == 0s;
+}
+
+/// `queue_size` is from a lookup after the send.
+ArrivalEvidence ObservedSocket::collect_unchecked_evidence(TimePoint send_time,
+                                                           const EgressFlow& flow,
+                                                           std::optional<std::size_t> queue_size) {
+  using Kind = ArrivalEvidence::Kind;
+  const ArrivalEvidence prediction{flow.failed_check_count == 0 && checks_.predicts_arrival()
+                                       ? Kind::predicted
+                                       : Kind::doubtful};
+  if (!queue_size || !queue_size_before_send_ || loopback_.measure_delay(send_time) > 0s) {
+    return prediction;
+  }
+  if (queue_size > queue_size_before_send_) {
+    return queue_.is_sole_sender() ? ArrivalEvidence{Kind::queued} : prediction;
+  }
+  // Until a socket is read, the readings of the latest check also precede this send.
+  const AddressFamily family = destination_.family;
+  if (firewall_.has_reads_since_check(family) || checks_.has_missing_send(send_time)) {
+    return prediction;
+  }
+  firewall_.read_counters(family);
+  return detect_diversion(send_time, flow) ? ArrivalEvidence{Kind::diverted} : prediction;
 }
 
 ArrivalEvidence ObservedSocket::collect_evidence(TimePoint send_time, EgressFlow& flow) {
@@ -184,23 +287,28 @@ ArrivalEvidence ObservedSocket::collect_evidence(TimePoint send_time, EgressFlow
   }
   // A socket may have bound the address since the lookup that preceded the send.
   const auto queue_size =
-      is_send_checked_ || second_lookup_limiter_.take_token(send_time, kSecondLookupLimit)
+      is_send_checked_ || (!flow.is_lookup_omitted &&
+                           second_lookup_limiter_.take_token(send_time, kLookupLimit))
           ? read_queue_size(flow)
           : std::nullopt;
   if (has_other_receiver_) {
     return {Kind::diverted};
   }
+  const bool has_grown = queue_size_before_send_ && queue_size > queue_size_before_send_;
+  if (has_grown) {
+    checks_.add_growth(send_time);
+  }
   if (!is_send_checked_) {
-    return {flow.failed_check_count == 0 && checks_.predicts_arrival() ? Kind::predicted
-                                                                       : Kind::doubtful};
+    return collect_unchecked_evidence(send_time, flow, queue_size);
   }
   // Unlike the counters, this proof also holds while the firewall discards a flood.
-  const bool has_grown = queue_size_before_send_ && queue_size > queue_size_before_send_;
   const bool is_queued = has_grown && queue_.is_sole_sender();
   ArrivalEvidence evidence = is_queued ? ArrivalEvidence{Kind::queued}
                                        : firewall_.finish_check(destination_.family, send_time);
   if (!has_grown && evidence.kind == Kind::proven && detect_diversion(send_time, flow)) {
     evidence.kind = Kind::diverted;
+  } else if (firewall_.has_reads_since_check(destination_.family)) {
+    checks_.add_read(send_time);
   }
   // The counters may not include the datagram yet, so they only suggest its fate.
   const bool is_deferred =
@@ -243,7 +351,7 @@ void ObservedSocket::collect_reads() {
 Proof ObservedSocket::prove_receiver(const SentDatagram& datagram) const {
   using Kind = ArrivalEvidence::Kind;
   // A lookup ignores the steering program of a group, so it may name a member that never receives.
-  const bool has_receiver = may_have_received_ || (group_->has_several_members(source_) &&
+  const bool has_receiver = may_have_received_ || (may_share_address(source_) &&
                                                    group_->may_have_received(datagram.send_time));
   if (!has_receiver || datagram.evidence.kind == Kind::diverted ||
       (datagram.evidence.kind != Kind::queued && checks_.has_diverted_sends(datagram.send_time))) {
@@ -257,6 +365,19 @@ Proof ObservedSocket::prove_receiver(const SentDatagram& datagram) const {
   }
   return group_->prove_others_drained(queue_.get_sample().cookie,
                                       flow != nullptr ? flow->source : source_, datagram.send_time);
+}
+
+/// Proves that neither a rule nor a socket that no listing has shown took `datagram`.
+Proof ObservedSocket::prove_no_diversion(TimePoint now, const SentDatagram& datagram) const {
+  if (datagram.evidence.kind == ArrivalEvidence::Kind::queued) {
+    return Proof::complete;
+  }
+  if (group_->get_closure_time() >= datagram.send_time) {
+    return Proof::failed;
+  }
+  return std::min(checks_.prove_no_diversion(now, datagram.send_time, datagram.entry_time),
+                  datagram.is_lookup_omitted ? receivers_.prove_sockets_known(datagram.send_time)
+                                             : Proof::complete);
 }
 
 /// Proves that the firewall has not discarded `datagram`. Unless the queue was seen to drain, it
@@ -292,7 +413,8 @@ bool ObservedSocket::settle_datagrams(TimePoint now) {
   for (; !unproven_.empty(); unproven_.pop_front()) {
     const SentDatagram& datagram = unproven_.front();
     const Proof receiver_proof = prove_receiver(datagram);
-    const Proof proof = std::min(receiver_proof, prove_no_discard(now, datagram));
+    const Proof proof = std::min(
+        {receiver_proof, prove_no_diversion(now, datagram), prove_no_discard(now, datagram)});
     if (proof == Proof::complete) {
       datagram.confirm_delivery();
     } else if (proof == Proof::pending && now <= datagram.send_time + kMaxStallTimeout) {

@@ -10,15 +10,21 @@
 
 namespace mpdgram::daemon {
 
+/// For the lookups before and after unchecked sends, which then cost a worker about 2% of a core.
+inline constexpr RateLimit kLookupLimit{.events_per_second = 2500, .burst_size = 256};
+
 /// What one worker learns from the kernel about all of its applications' sockets.
 struct NetworkObservers {
-  NetworkObservers(std::unique_ptr<SocketInspector> socket_inspector, InputCounterReader reader)
-      : inspector(std::move(socket_inspector)), firewall(std::move(reader)) {}
+  NetworkObservers(std::unique_ptr<SocketInspector> socket_inspector, InputCounterReader reader,
+                   std::shared_ptr<BackgroundLister> lister)
+      : inspector(std::move(socket_inspector)),
+        firewall(std::move(reader)),
+        receivers(*inspector, std::move(lister)) {}
 
   std::unique_ptr<SocketInspector> inspector;
   FirewallMonitor firewall;
   LoopbackProbe loopback;
-  ReceiverRegistry receivers{*inspector};
+  ReceiverRegistry receivers;
   RateLimiter second_lookup_limiter;
   RateLimiter diversion_listing_limiter;
 };
@@ -58,25 +64,44 @@ class ObservedSocket {
   [[nodiscard]] bool settle_datagrams(TimePoint now);
   void remove_flow(const EgressFlow& flow);
 
+  /// Returns true if a gap notice needs a checked send for each of `count` datagrams, and the
+  /// worker has time for them.
+  [[nodiscard]] bool needs_single_sends(const EgressFlow& flow, std::size_t count) const;
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] bool has_backlog() const { return !is_closed_ && queue_.get_delay() > 0s; }
+  /// Returns when another socket last appeared on the address.
+  [[nodiscard]] TimePoint get_join_time() const { return group_->get_join_time(); }
+  [[nodiscard]] std::uint64_t get_backlog_version() const { return queue_.get_backlog_version(); }
+
+ private:
   /// Returns true if the socket may overflow, and the gap notices of `flow` must then name the
   /// datagrams that it dropped.
   [[nodiscard]] bool must_locate_overflow(const EgressFlow& flow) const {
     return flow.notices != nullptr && queue_.may_overflow();
   }
-  [[nodiscard]] bool is_closed() const { return is_closed_; }
-  [[nodiscard]] bool has_backlog() const { return !is_closed_ && queue_.get_delay() > 0s; }
-  /// Returns when another socket last appeared on the address.
-  [[nodiscard]] TimePoint get_join_time() const { return group_->get_join_time(); }
-
- private:
+  /// Returns true if a datagram from `source` may enter another socket on the address.
+  [[nodiscard]] bool may_share_address(const SocketAddress& source) const {
+    return group_->has_several_members(source) || !group_->has_member(queue_.get_sample().cookie);
+  }
+  /// Returns true if a sample takes less time than a waiting application needs to read.
+  [[nodiscard]] bool has_fast_samples() const {
+    return inspector_.get_sample_interval() == kMinSampleInterval;
+  }
+  [[nodiscard]] CheckPriority get_check_priority(TimePoint now, const EgressFlow& flow) const;
+  [[nodiscard]] Duration get_diversion_listing_interval() const;
   [[nodiscard]] std::optional<std::size_t> read_queue_size(const EgressFlow& flow);
   [[nodiscard]] bool allow_diversion_listing(TimePoint send_time, const EgressFlow& flow);
+  [[nodiscard]] Proof prove_queued(const EgressFlow& flow);
   [[nodiscard]] bool detect_diversion(TimePoint send_time, const EgressFlow& flow);
+  [[nodiscard]] ArrivalEvidence collect_unchecked_evidence(TimePoint send_time,
+                                                           const EgressFlow& flow,
+                                                           std::optional<std::size_t> queue_size);
   [[nodiscard]] ArrivalEvidence collect_evidence(TimePoint send_time, EgressFlow& flow);
   void release_share(TimePoint now, const SentDatagram& datagram) const;
   void collect_arrivals(TimePoint now, TimePoint sample_time);
   void collect_reads();
   [[nodiscard]] Proof prove_receiver(const SentDatagram& datagram) const;
+  [[nodiscard]] Proof prove_no_diversion(TimePoint now, const SentDatagram& datagram) const;
   [[nodiscard]] Proof prove_no_discard(TimePoint now, const SentDatagram& datagram);
 
   // The addresses of one flow that reaches the socket.
@@ -96,6 +121,7 @@ class ObservedSocket {
   bool is_send_checked_ = false;
   bool has_other_receiver_ = false;  ///< A lookup since prepare_send found an unlisted socket.
   std::optional<std::size_t> queue_size_before_send_;
+  TimePoint check_time_ = kDistantPast;
   TimePoint diversion_check_time_ = kDistantPast;
   std::uint64_t prepared_version_ = 0;  ///< Of the backlog, at prepare_sample.
   std::uint64_t drained_size_ = 0;      ///< The sum of the queue's decreases between samples.

@@ -72,6 +72,20 @@ std::optional<ListedSocket> parse_entry(const std::string& line) {
   return fields ? std::optional{entry} : std::nullopt;
 }
 
+/// Returns the text of a table of sockets. Each read call walks the kernel's hash table from its
+/// start, so none follows one that had space for another line.
+std::string read_socket_table(const char* path) {
+  constexpr ssize_t kMinFullPageSize = 3584;
+  const io::FileDescriptor file{open(path, O_RDONLY | O_CLOEXEC)};
+  std::array<char, 8192> buffer{};
+  std::string text;
+  for (ssize_t size = kMinFullPageSize; size >= kMinFullPageSize;) {
+    size = read(file.get(), buffer.data(), buffer.size());
+    text.append(buffer.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0)));
+  }
+  return text;
+}
+
 /// Returns the number of bound UDP sockets in a sockstat file, or 0 if `file` is not open.
 int read_socket_count(const io::FileDescriptor& file, std::string_view label) {
   std::array<char, 512> buffer{};
@@ -121,7 +135,7 @@ class ProcfsInspector final : public SocketInspector {
   [[nodiscard]] static Entries list_entries() {
     Entries entries;
     for (const char* path : {kIpv4TablePath, kIpv6TablePath}) {
-      std::ifstream file{path};
+      std::istringstream file{read_socket_table(path)};
       std::string line;
       std::getline(file, line);  // The column titles.
       while (std::getline(file, line)) {

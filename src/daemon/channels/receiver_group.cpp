@@ -6,15 +6,16 @@
 
 namespace mpdgram::daemon {
 
-void ReceiverGroup::Member::update_queue(TimePoint now, const ListedSocket& listed) {
+void ReceiverGroup::Member::update_queue(TimePoint now, TimePoint end_time,
+                                         const ListedSocket& listed) {
   const SocketSample previous = std::exchange(socket, listed).sample;
   const std::size_t queue_size = listed.sample.queue_size;
   listed_time = now;
   if (queue_size != previous.queue_size) {
-    change_time = now;
+    change_time = end_time;
   }
   if (listed.sample.drop_count != previous.drop_count) {
-    loss_time = now;
+    loss_time = end_time;
   }
   read_offset += previous.queue_size - std::min(queue_size, previous.queue_size);
   entries.push_back({now, read_offset + queue_size});
@@ -26,16 +27,18 @@ void ReceiverGroup::Member::update_queue(TimePoint now, const ListedSocket& list
   }
 }
 
-void ReceiverGroup::update_members(TimePoint now, std::span<const ListedSocket> sockets) {
+void ReceiverGroup::update_members(TimePoint now, std::span<const ListedSocket> sockets,
+                                   Duration duration) {
+  const TimePoint end_time = now + duration;
   for (const ListedSocket& socket : sockets) {
     const auto [entry, is_new] = members_.try_emplace(socket.sample.cookie);
-    entry->second.update_queue(now, socket);
+    entry->second.update_queue(now, end_time, socket);
     may_have_received_ |= socket.sample.may_have_received;
-    join_time_ = is_new ? now : join_time_;
+    join_time_ = is_new ? end_time : join_time_;
   }
   for (auto& [cookie, member] : members_) {
-    if (member.listed_time == update_time_) {
-      member.loss_time = now;
+    if (member.listed_time == update_time_ && !member.is_closed) {
+      member.loss_time = end_time;
     }
   }
   absl::erase_if(members_, [&](const auto& entry) {
@@ -45,6 +48,16 @@ void ReceiverGroup::update_members(TimePoint now, std::span<const ListedSocket> 
   index_.clear();
   for (const auto& [cookie, member] : members_) {
     index_.emplace(member.socket.remote.port == 0 ? SocketAddress{} : member.socket.remote, cookie);
+  }
+}
+
+void ReceiverGroup::handle_closure(TimePoint now, std::uint64_t cookie) {
+  const auto entry = members_.find(cookie);
+  if (entry == members_.end()) {
+    closure_time_ = now;
+  } else if (entry->second.listed_time == update_time_) {
+    entry->second.loss_time = now;
+    entry->second.is_closed = true;
   }
 }
 

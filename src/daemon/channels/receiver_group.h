@@ -16,13 +16,20 @@ namespace mpdgram::daemon {
 /// them got a datagram: they come and go, and a program may steer an SO_REUSEPORT group.
 class ReceiverGroup {
  public:
-  /// `sockets` were listed at or after `now`.
-  void update_members(TimePoint now, std::span<const ListedSocket> sockets);
+  /// `sockets` were listed at or after `now`, and before any send that follows `now` + `duration`.
+  void update_members(TimePoint now, std::span<const ListedSocket> sockets, Duration duration = {});
+  /// The socket `cookie` was bound to the address, and has closed before `now`.
+  void handle_closure(TimePoint now, std::uint64_t cookie);
   /// Proves that no socket other than `cookie` holds or has lost a datagram from `source`.
   [[nodiscard]] Proof prove_others_drained(std::uint64_t cookie, const SocketAddress& source,
                                            TimePoint send_time) const;
 
   [[nodiscard]] bool has_member(std::uint64_t cookie) const { return members_.contains(cookie); }
+  /// Returns true if the latest listing showed the socket of `sample` with that size of its queue.
+  [[nodiscard]] bool has_queue_size(const SocketSample& sample) const {
+    const auto entry = members_.find(sample.cookie);
+    return entry != members_.end() && entry->second.socket.sample.queue_size == sample.queue_size;
+  }
   /// Returns true if more than one socket accepts datagrams from `source`.
   [[nodiscard]] bool has_several_members(const SocketAddress& source) const {
     return index_.count({}) + index_.count(source) > 1;
@@ -33,10 +40,12 @@ class ReceiverGroup {
   }
   /// Returns when a new member was last found.
   [[nodiscard]] TimePoint get_join_time() const { return join_time_; }
+  /// Returns when a socket that no listing had shown was last found closed.
+  [[nodiscard]] TimePoint get_closure_time() const { return closure_time_; }
 
  private:
   struct Member {
-    void update_queue(TimePoint now, const ListedSocket& listed);
+    void update_queue(TimePoint now, TimePoint end_time, const ListedSocket& listed);
 
     ListedSocket socket;
     std::uint64_t read_offset = 0;  ///< The sum of the decreases of its queue.
@@ -46,6 +55,7 @@ class ReceiverGroup {
     TimePoint listed_time = kDistantPast;
     TimePoint change_time = kDistantPast;  ///< The size of its queue had changed.
     TimePoint loss_time = kDistantPast;    ///< It had dropped a datagram, or was closed.
+    bool is_closed = false;                ///< By handle_closure.
   };
 
   [[nodiscard]] Proof prove_drained(const Member& member, TimePoint send_time) const;
@@ -55,6 +65,7 @@ class ReceiverGroup {
   absl::btree_multimap<SocketAddress, std::uint64_t> index_;
   TimePoint update_time_ = kDistantPast;
   TimePoint join_time_ = kDistantPast;
+  TimePoint closure_time_ = kDistantPast;
   bool may_have_received_ = false;
 };
 

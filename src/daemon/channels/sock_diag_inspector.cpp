@@ -1,7 +1,9 @@
 #include <libmnl/libmnl.h>
+#include <linux/filter.h>
 #include <linux/inet_diag.h>
 #include <linux/sock_diag.h>
 
+#include <cstddef>
 #include <cstring>
 #include <map>
 #include <span>
@@ -63,6 +65,25 @@ int append_answer(const nlmsghdr* message, void* output) {
   return MNL_CB_OK;
 }
 
+io::NetlinkSocket open_diag_socket() {
+  return {mnl_socket_open2(NETLINK_SOCK_DIAG, SOCK_CLOEXEC | SOCK_NONBLOCK), mnl_socket_close};
+}
+
+/// Makes `socket` receive a message for each UDP socket of `ports` that the kernel destroys.
+bool subscribe_to_closures(mnl_socket* socket, PortRange ports) {
+  std::array<sock_filter, 5> instructions{
+      {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, sizeof(nlmsghdr) + offsetof(inet_diag_msg, id)),
+       BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, ports.first, 0, 2),
+       BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, ports.last, 1, 0), BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+       BPF_STMT(BPF_RET | BPF_K, 0)}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  constexpr unsigned kGroups =
+      (1U << (SKNLGRP_INET_UDP_DESTROY - 1U)) | (1U << (SKNLGRP_INET6_UDP_DESTROY - 1U));
+  return setsockopt(mnl_socket_get_fd(socket), SOL_SOCKET, SO_ATTACH_FILTER, &program,
+                    sizeof(program)) == 0 &&
+         mnl_socket_bind(socket, kGroups, static_cast<pid_t>(mnl_socket_get_portid(socket))) == 0;
+}
+
 class SockDiagInspector final : public SocketInspector {
  public:
   explicit SockDiagInspector(io::NetlinkSocket socket) : socket_(std::move(socket)) {}
@@ -72,6 +93,11 @@ class SockDiagInspector final : public SocketInspector {
                                           Duration max_age) override;
   std::optional<std::vector<ListedSocket>> list_sockets(PortRange ports) override;
   [[nodiscard]] Duration get_sample_interval() const override { return kMinSampleInterval; }
+  std::optional<std::vector<ListedSocket>> poll_closed_sockets(PortRange ports) override;
+  [[nodiscard]] std::unique_ptr<SocketInspector> open_copy() const override {
+    io::NetlinkSocket socket = open_diag_socket();
+    return socket ? std::make_unique<SockDiagInspector>(std::move(socket)) : nullptr;
+  }
   /// Enables SocketSample::may_have_received if a datagram that `probe` reads leaves that trace.
   void detect_receive_trace(const io::UdpSocket& probe);
 
@@ -91,6 +117,8 @@ class SockDiagInspector final : public SocketInspector {
                                   std::span<const inet_diag_bc_op> filter = {});
 
   io::NetlinkSocket socket_;
+  io::NetlinkSocket closure_socket_{nullptr, mnl_socket_close};
+  std::optional<PortRange> closure_ports_;  ///< Those to which `closure_socket_` has subscribed.
   std::map<SocketAddress, ArrivalInterface> interfaces_;  ///< By local address, with port 0.
   bool has_receive_trace_ = true;
   alignas(nlmsghdr) std::array<std::byte, kDumpBufferSize> buffer_{};
@@ -183,11 +211,34 @@ std::optional<std::vector<ListedSocket>> SockDiagInspector::list_sockets(PortRan
   return sockets;
 }
 
+std::optional<std::vector<ListedSocket>> SockDiagInspector::poll_closed_sockets(PortRange ports) {
+  if (!closure_socket_) {
+    closure_socket_ = open_diag_socket();
+  }
+  bool is_complete = closure_ports_.has_value();
+  if (closure_socket_ && closure_ports_ != ports) {
+    closure_ports_ =
+        subscribe_to_closures(closure_socket_.get(), ports) ? std::optional{ports} : std::nullopt;
+  }
+  if (!closure_ports_) {
+    return std::nullopt;
+  }
+  std::vector<ListedSocket> sockets;
+  for (int error_number = 0; error_number == 0 || error_number == ENOBUFS;) {
+    const ssize_t size = mnl_socket_recvfrom(closure_socket_.get(), buffer_.data(), buffer_.size());
+    error_number = size < 0 ? errno : 0;
+    is_complete = is_complete && (error_number == 0 || error_number == EAGAIN);
+    if (size > 0) {
+      sockets.push_back(parse_answer(reinterpret_cast<const nlmsghdr*>(buffer_.data())));
+    }
+  }
+  return is_complete ? std::optional{std::move(sockets)} : std::nullopt;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<SocketInspector>> open_sock_diag_inspector() {
-  io::NetlinkSocket socket{mnl_socket_open2(NETLINK_SOCK_DIAG, SOCK_CLOEXEC | SOCK_NONBLOCK),
-                           mnl_socket_close};
+  io::NetlinkSocket socket = open_diag_socket();
   if (!socket) {
     return io::make_system_error("cannot open a sock_diag netlink socket");
   }

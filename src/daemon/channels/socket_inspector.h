@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -44,7 +45,12 @@ struct ListedSocket {
 struct PortRange {
   std::uint16_t first = 0;
   std::uint16_t last = 0;
+  friend bool operator==(const PortRange&, const PortRange&) = default;
 };
+
+[[nodiscard]] constexpr PortRange merge_port_ranges(PortRange left, PortRange right) {
+  return {std::min(left.first, right.first), std::max(left.last, right.last)};
+}
 
 /// Reads the state of other processes' UDP sockets, which needs no privilege.
 class SocketInspector {
@@ -66,6 +72,14 @@ class SocketInspector {
   /// have opened or closed. The next find_socket includes that change. It is cheap enough to
   /// precede each send.
   [[nodiscard]] virtual TimePoint poll_change_time(TimePoint /*now*/) { return kNever; }
+  /// Returns at least the sockets of the previous call's `ports` that have closed since that call,
+  /// or nothing if some may be missing. Of each sample, only the cookie is valid.
+  [[nodiscard]] virtual std::optional<std::vector<ListedSocket>> poll_closed_sockets(
+      PortRange /*ports*/) {
+    return std::nullopt;
+  }
+  /// Returns an inspector with which another thread can call list_sockets, or null.
+  [[nodiscard]] virtual std::unique_ptr<SocketInspector> open_copy() const { return nullptr; }
 };
 
 /// Uses sock_diag(7). Fails on a kernel without udp_diag, such as NVIDIA's.

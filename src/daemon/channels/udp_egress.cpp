@@ -70,7 +70,8 @@ void UdpEgress::remove_flow() {
 
 void UdpEgress::write_deliveries(std::span<const Delivery> deliveries) {
   const bool needs_single_sends =
-      config_.listen || (flow_ && flow_->socket && flow_->socket->must_locate_overflow(*flow_));
+      config_.listen ||
+      (flow_ && flow_->socket && flow_->socket->needs_single_sends(*flow_, deliveries.size()));
   if (deliveries.size() > 1 && !needs_single_sends && !try_send(deliveries)) {
     return;
   }

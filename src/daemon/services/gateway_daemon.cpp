@@ -19,8 +19,8 @@ namespace {
 
 /// For everything but the channels' sockets.
 constexpr std::size_t kReservedDescriptorCount = 32;
-/// 18 while idle, 1 for a log segment, 1 for a client, and 4 while another client attaches.
-constexpr std::size_t kReservedDescriptorsPerWorker = 24;
+/// 19 while idle, 1 for a log segment, 1 for a client, and 4 while another client attaches.
+constexpr std::size_t kReservedDescriptorsPerWorker = 25;
 
 /// Returns how many descriptors are left for local clients. One client's are among the reserved.
 Result<std::size_t> reserve_descriptors(const GatewayServiceConfig& config,
