@@ -27,6 +27,17 @@ struct AnalysisInput {
       false;  ///< Real processes also stall at times that the scenario does not list.
 };
 
+void measure_outcome_delays(const AnalysisInput& input, history::ProcessId sender,
+                            const auto& datagrams, Duration& max_delay) {
+  for (const auto& datagram : datagrams) {
+    const TimeSpan span{datagram.offer_time + input.scenario.get_lifetime(datagram.flow),
+                        datagram.outcome_time};
+    if (datagram.outcome_count > 0 && span.end - span.begin > max_delay) {
+      max_delay = std::max(max_delay, input.lifecycle.measure_running_time(sender, span));
+    }
+  }
+}
+
 Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::RobotRange robots) {
   const history::TrueTime traffic_start = input.lifecycle.get_traffic_start().value();
   RobotAnalysis analysis{input.scenario};
@@ -38,10 +49,16 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
       analysis.violations.merge_with(
           find_takeover_violations(takeover, input.lifecycle, input.scenario));
       analysis.takeovers.add_robot(takeover, input.lifecycle, input.scenario);
+      for (const auto& [sender, datagrams] : takeover.senders) {
+        measure_outcome_delays(input, sender, datagrams, analysis.max_outcome_delay);
+      }
     }
     const auto history = read_robot_history(robot, streams, input.scenario.traffic.size());
     if (!history) {
       return tl::unexpected{history.error()};
+    }
+    for (const auto& [sender, offers] : history->senders) {
+      measure_outcome_delays(input, sender, offers.datagrams, analysis.max_outcome_delay);
     }
     const std::vector<TimeSpan> outages = find_outages(input.links_by_robot[robot], traffic_start);
     const PromiseWindows promise{input.scenario, input.network, robot, input.links_by_robot[robot],
@@ -76,6 +93,7 @@ Result<RobotAnalysis> analyze_fleet(const AnalysisInput& input, std::size_t max_
     }
     fleet.violations.merge_with(part->violations);
     fleet.takeovers.merge_with(part->takeovers);
+    fleet.max_outcome_delay = std::max(fleet.max_outcome_delay, part->max_outcome_delay);
     fleet.totals.merge_with(part->totals);
     fleet.balance.merge_with(part->balance);
     fleet.connections.merge_with(part->connections);

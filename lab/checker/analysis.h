@@ -21,7 +21,8 @@ struct RobotAnalysis {
   ConnectionMetrics connections;
   TakeoverMetrics takeovers;
   std::vector<RobotTraffic> robots;
-  GatewayBalance balance;  ///< When the traffic ends.
+  GatewayBalance balance;        ///< When the traffic ends.
+  Duration max_outcome_delay{};  ///< From a deadline to its outcome, in the sender's running time.
 };
 
 /// The sum of the StatisticsRecords of one role in one kStatisticsInterval.

@@ -41,7 +41,7 @@ class StreamReader {
                             {.offer_time = time, .flow = batch.flow});
   }
 
-  void read_detail(history::TrueTime /*time*/, const history::SendResultRecord& result) {
+  void read_detail(history::TrueTime time, const history::SendResultRecord& result) {
     const SenderHistory& sender = history_.senders[process_];
     if (sender.offers.size() != send_calls_.size() + 1) {
       is_valid_ = false;
@@ -50,18 +50,19 @@ class StreamReader {
     const history::OfferRecord& batch = sender.offers.back().batch;
     send_calls_.push_back({result.first_send_id + batch.count, batch});
     if (result.is_refused) {
-      apply_outcome({result.first_send_id, batch.count, Outcome::refused, 0, result.refusal_reason},
+      apply_outcome(time,
+                    {result.first_send_id, batch.count, Outcome::refused, 0, result.refusal_reason},
                     send_calls_.back());
     }
   }
 
-  void read_detail(history::TrueTime /*time*/, const history::OutcomeRecord& record) {
+  void read_detail(history::TrueTime time, const history::OutcomeRecord& record) {
     const OutcomeReport& report = record.report;
     std::uint64_t matched_count = 0;
     for (auto call = std::ranges::upper_bound(send_calls_, report.first_send_id, {},
                                               &SendCall::end_send_id);
          call != send_calls_.end() && matched_count < report.count; ++call) {
-      matched_count += apply_outcome(report, *call, record.connection);
+      matched_count += apply_outcome(time, report, *call, record.connection);
     }
     history_.senders[process_].unmatched_outcome_count +=
         report.count - std::min(report.count, matched_count);
@@ -74,8 +75,8 @@ class StreamReader {
   }
 
   /// Returns how many datagrams of `call` are in `report`.
-  std::uint64_t apply_outcome(const OutcomeReport& report, const SendCall& call,
-                              const history::ConnectionKey& connection = {}) {
+  std::uint64_t apply_outcome(history::TrueTime time, const OutcomeReport& report,
+                              const SendCall& call, const history::ConnectionKey& connection = {}) {
     SenderHistory& sender = history_.senders[process_];
     const SendId call_start = call.end_send_id - call.batch.count;
     const SendId first = std::max(call_start, report.first_send_id);
@@ -85,6 +86,7 @@ class StreamReader {
           sender.datagrams[call.batch.first_offer_index + (id - call_start)];
       ++datagram.outcome_count;
       datagram.outcome = report.outcome;
+      datagram.outcome_time = time;
       datagram.refusal_reason = report.refusal_reason;
       datagram.outcome_sequence = report.first_sequence + (id - report.first_send_id);
       if (report.outcome == Outcome::unknown) {

@@ -40,6 +40,7 @@ struct PerRole {
 struct DatagramHistory {
   history::TrueTime offer_time{};
   history::TrueTime delivery_time{};  ///< When the first receive call that returned it ended.
+  history::TrueTime outcome_time{};
   SequenceNumber delivery_sequence = 0;
   SequenceNumber outcome_sequence = 0;
   std::uint32_t delivery_count = 0;

@@ -42,12 +42,15 @@ class TakeoverReader {
     }
   }
 
-  void read_detail(history::TrueTime /*time*/, const history::OutcomeRecord& record) {
+  void read_detail(history::TrueTime time, const history::OutcomeRecord& record) {
     const OutcomeReport& report = record.report;
     for (std::uint64_t index = 0; report.first_token != 0 && index < report.count; ++index) {
       auto& datagram = history_.senders[process_].at(report.first_token - 1 + index);
       ++datagram.outcome_count;
       datagram.outcome = report.outcome;
+      datagram.outcome_time = time;
+      datagram.epoch = record.connection.epoch;
+      datagram.sequence = report.first_sequence + index;
       datagram.refusal_reason = report.refusal_reason;
     }
   }
@@ -65,7 +68,15 @@ class TakeoverReader {
     }
   }
 
-  void read_detail(history::TrueTime /*time*/, const history::ResetRecord& record) {
+  void read_detail(history::TrueTime /*time*/, const history::LogRangeRecord& record) {
+    history_.logs[{process_.role, record.connection.epoch, record.kind}].add_range(
+        record.first_sequence, record.count);
+  }
+
+  void read_detail(history::TrueTime time, const history::ResetRecord& record) {
+    if (process_.role != history::ProcessRole::gateway && !record.is_planned_move) {
+      history_.unplanned_reset_times.push_back(time);
+    }
     if (open_connection_ == record.connection) {
       open_connection_.reset();
     }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lab/checker/lifecycle.h"
+#include "lab/checker/sequence_set.h"
 
 namespace mpdgram::checker {
 
@@ -22,6 +23,9 @@ struct TakeoverHistory {
     bool starts_batch = true;
     bool ends_batch = true;
     bool is_accepted = true;  ///< False if the send call itself has refused it.
+    history::TrueTime outcome_time{};
+    Epoch epoch = 0;  ///< As the outcome names it, like `sequence`.
+    SequenceNumber sequence = 0;
   };
   struct Delivery {
     history::TrueTime time{};
@@ -54,6 +58,10 @@ struct TakeoverHistory {
   std::map<history::TrueTime, history::ProcessId> gateway_connections;
   /// When the robot connected to a gateway while its connection to another was still open.
   std::vector<history::TrueTime> planned_move_times;
+  /// When the robot or an operator got a Reset that would stop a dead-man handler.
+  std::vector<history::TrueTime> unplanned_reset_times;
+  /// The durable records of the robot's leg, by the role of their writer.
+  std::map<std::tuple<history::ProcessRole, Epoch, RangeKind>, SequenceSet> logs;
 };
 
 [[nodiscard]] TakeoverHistory read_takeover_history(

@@ -48,7 +48,14 @@ void TakeoverMetrics::add_robot(const TakeoverHistory& history, const Lifecycle&
     metrics.lost_count += std::ranges::count_if(datagrams, [&](const auto& datagram) {
       return datagram.offer_time >= start_time && datagram.is_accepted && !datagram.is_received;
     });
+    metrics.blocked_count += std::ranges::count_if(datagrams, [&](const auto& datagram) {
+      return datagram.offer_time >= start_time && !datagram.is_accepted &&
+             datagram.refusal_reason == RefusalReason::would_block;
+    });
   }
+  const TimeSpan span{start_time, *lifecycle.get_traffic_start() + scenario.duration};
+  metrics.unplanned_reset_count = std::ranges::count_if(
+      history.unplanned_reset_times, [&](history::TrueTime time) { return span.contains(time); });
   measure_gaps(history, start_time, metrics);
   metrics.grant_count = std::ranges::count_if(
       history.grants, [](const auto& grant) { return grant.operator_index.has_value(); });
@@ -100,15 +107,21 @@ nlohmann::ordered_json TakeoverMetrics::describe() const {
   std::size_t grant_count = 0;
   std::size_t planned_move_count = 0;
   std::size_t lost_count = 0;
+  std::size_t blocked_count = 0;
+  std::size_t unplanned_reset_count = 0;
   for (const RobotMetrics& robot : robots_) {
     grant_count += robot.grant_count;
     lost_count += robot.lost_count;
+    blocked_count += robot.blocked_count;
+    unplanned_reset_count += robot.unplanned_reset_count;
     planned_move_count += robot.planned_move_count;
   }
   nlohmann::ordered_json result{{"robots", robots_.size()},
                                 {"grants", grant_count},
                                 {"planned_moves", planned_move_count},
+                                {"unplanned_resets", unplanned_reset_count},
                                 {"accepted_and_lost", lost_count},
+                                {"would_block", blocked_count},
                                 {"commands", describe_counts(&RobotMetrics::commands)},
                                 {"uplink", describe_counts(&RobotMetrics::uplink)},
                                 {"last_second", describe_counts(&RobotMetrics::last_second)}};

@@ -35,7 +35,9 @@ class TakeoverMetrics {
     std::optional<Duration> longest_uplink_gap;
     std::size_t grant_count = 0;
     std::size_t planned_move_count = 0;
-    std::size_t lost_count = 0;  ///< Accepted datagrams of any flow that did not arrive.
+    std::size_t lost_count = 0;     ///< Accepted datagrams of any flow that did not arrive.
+    std::size_t blocked_count = 0;  ///< Those that a send call refused as would_block.
+    std::size_t unplanned_reset_count = 0;
   };
 
   static void measure_gaps(const TakeoverHistory& history, history::TrueTime start_time,

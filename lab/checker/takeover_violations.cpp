@@ -33,6 +33,7 @@ class TakeoverChecker {
     for (const auto& [sender, datagrams] : history_.senders) {
       for (const TakeoverHistory::Datagram& datagram : datagrams) {
         check_outcome(sender, datagram);
+        check_log(sender, datagram);
       }
     }
     for (const auto& [process, session] : history_.sessions) {
@@ -192,6 +193,27 @@ class TakeoverChecker {
              "{} got {} outcomes for {}, the last one {}, and it was {}received",
              describe_process(sender), datagram.outcome_count, flow_name,
              to_string(datagram.outcome), datagram.is_received ? "" : "not ");
+    }
+  }
+
+  /// The receiver's log decides what `reconcile` reports, also if it has relayed `datagram`.
+  void check_log(ProcessId sender, const TakeoverHistory::Datagram& datagram) {
+    if (sender.role == ProcessRole::operator_station || datagram.epoch == 0 ||
+        datagram.outcome == Outcome::refused) {
+      return;
+    }
+    const auto is_logged = [&](RangeKind kind) {
+      const auto log = history_.logs.find({get_peer_role(sender.role), datagram.epoch, kind});
+      return log != history_.logs.end() &&
+             log->second.count_between(datagram.sequence, datagram.sequence + 1) > 0;
+    };
+    const bool is_delivered = is_logged(RangeKind::delivered);
+    if ((datagram.is_received ? is_logged(RangeKind::gap) : is_delivered) ||
+        (datagram.outcome == Outcome::delivered && !is_delivered)) {
+      report(Violation::outcome_contradiction, datagram.offer_time,
+             "{} from {} was {}received and is {}, but the receiver's log disagrees",
+             scenario_.traffic[datagram.flow].name, describe_process(sender),
+             datagram.is_received ? "" : "not ", to_string(datagram.outcome));
     }
   }
 

@@ -23,6 +23,8 @@ using Json = nlohmann::ordered_json;
 /// direction of one robot is enough to miss it.
 constexpr double kMinRecoveredRatio = 0.99;
 constexpr std::ptrdiff_t kIntervalsPerSecond = 10;
+/// The documented 4 s from the transmission, and a margin for a process that lacks CPU time.
+constexpr double kMaxOutcomeDelayMs = 4500;
 
 /// The guarantee is a mean. Misses come in groups, such as a frame, so their count has about
 /// kMissGroupSize times the variance of independent ones.
@@ -34,9 +36,16 @@ DeliveryCounts read_counts(const Json& object) {
   return {object.at("offered"), object.at("delivered")};
 }
 
-std::string describe_failure(const Json& report, bool is_recovery_expected) {
+std::string describe_failure(const Json& report, const GeneratedScenario& generated) {
+  const bool is_recovery_expected = generated.is_recovery_expected;
   if (const Json& examples = report.at("violation_examples"); !examples.empty()) {
     return fmt::format("{}: {}", examples.begin().key(), examples.front().get<std::string>());
+  }
+  if (const double delay_ms = report.at("outcome_delay_max_ms"); delay_ms > kMaxOutcomeDelayMs) {
+    return fmt::format("late outcome: it came {} ms after the deadline", delay_ms);
+  }
+  if (generated.is_rolling_restart && report.at("takeovers").at("unplanned_resets") > 0) {
+    return "a rolling restart caused a reset that is no planned move";
   }
   if (report.contains("takeovers")) {
     const DeliveryCounts counts = read_counts(report.at("takeovers").at("last_second"));
@@ -49,9 +58,10 @@ std::string describe_failure(const Json& report, bool is_recovery_expected) {
   return is_recovery_expected ? check_recovery(report) : "";
 }
 
-/// Returns true if the robot of `scenario` loses accepted datagrams even if it stays at any one
-/// gateway. The checker may then have blamed a planned move for a rare loss that has another cause.
-bool loses_without_moves(const scenario::Scenario& scenario) {
+/// Returns true if the robot of `scenario` has misses of the report's `key` even if it stays at any
+/// one gateway. The checker may then have blamed a planned move for a rare miss that has another
+/// cause.
+bool misses_without_moves(const scenario::Scenario& scenario, const char* key) {
   constexpr int kDurationFactor = 3;
   const auto is_drain = [](const scenario::Event& event) {
     return event.kind == scenario::EventKind::drain && event.gateway;
@@ -73,16 +83,23 @@ bool loses_without_moves(const scenario::Scenario& scenario) {
       event.until.reset();
     }
     const Result<Json> report = simulate_scenario(control, {.thread_count = 1});
-    return report && report->at("takeovers").at("accepted_and_lost") > 0;
+    return report && report->at("takeovers").at(key) > 0;
   });
 }
 
 Result<Json> simulate_with_control(const scenario::Scenario& scenario,
-                                   const TransportPolicy& policy) {
-  Result<Json> report = simulate_scenario(scenario, {.policy = policy, .thread_count = 1});
-  if (report && report->at("violation_examples").contains("planned_move_loss") &&
-      loses_without_moves(scenario)) {
-    report->at("violation_examples").erase("planned_move_loss");
+                                   const GeneratedScenario& generated) {
+  Result<Json> report =
+      simulate_scenario(scenario, {.policy = generated.policy, .thread_count = 1});
+  if (report && report->at("violation_examples").contains("planned_move_loss")) {
+    Json& examples = report->at("violation_examples");
+    const bool is_refusal =
+        examples.at("planned_move_loss").get<std::string>().find("refused") != std::string::npos;
+    if (misses_without_moves(scenario, is_refusal && generated.has_heavy_jitter
+                                           ? "would_block"
+                                           : "accepted_and_lost")) {
+      examples.erase("planned_move_loss");
+    }
   }
   return report;
 }
@@ -128,14 +145,14 @@ SearchResult simulate_generated_scenario(std::uint64_t seed, bool has_operators)
   const GeneratedScenario generated = generate_scenario(seed, has_operators);
   const Result<Json> report = scenario::parse_scenario(generated.text, "generated.toml")
                                   .and_then([&](const auto& scenario) {
-                                    return simulate_with_control(scenario, generated.policy);
+                                    return simulate_with_control(scenario, generated);
                                   });
   if (!report) {
     return {.seed = seed, .failure = report.error().message};
   }
   SearchResult result{.seed = seed,
                       .datagrams = read_counts(*report),
-                      .failure = describe_failure(*report, generated.is_recovery_expected)};
+                      .failure = describe_failure(*report, generated)};
   const auto get_algorithms = [](const TransportPolicy& policy) {
     return std::tuple{policy.scheduler, policy.congestion, policy.reorder};
   };

@@ -144,7 +144,7 @@ class RollingRestartWriter : ScenarioWriter {
  public:
   using ScenarioWriter::ScenarioWriter;
 
-  std::string write_scenario() {
+  std::string write_scenario(bool has_heavy_jitter) {
     constexpr int kDrainIntervalSeconds = 6;
     const std::uint32_t gateway_count = draw_count(2, 3);
     write_preamble({});
@@ -165,8 +165,10 @@ class RollingRestartWriter : ScenarioWriter {
     for (std::uint32_t path = draw_count(1, 2); path-- > 0;) {
       begin_table("path");
       write_path_name("name", path);
-      write_number("jitter_ms", draw_count(0, 3));
-      write_link(max_delay_ms);
+      const std::uint32_t extra_jitter_ms =
+          has_heavy_jitter ? draw_count(2, std::min(max_delay_ms - 4, 25U)) : 0;
+      write_number("jitter_ms", extra_jitter_ms + draw_count(0, 3));
+      write_link(max_delay_ms - extra_jitter_ms);
       if (has_mtu_limits && draw_chance(0.7)) {
         write_number("mtu_bytes", draw_count(1280, 1460));
       }
@@ -264,7 +266,10 @@ class RollingRestartWriter : ScenarioWriter {
 GeneratedScenario generate_takeover_scenario(std::uint64_t seed) {
   const std::uint64_t kind = seed % 4;
   if (kind == 0) {
-    return {.text = RollingRestartWriter{seed}.write_scenario()};
+    const bool has_heavy_jitter = seed % 40 >= 8 && seed % 40 <= 16;
+    return {.text = RollingRestartWriter{seed}.write_scenario(has_heavy_jitter),
+            .is_rolling_restart = true,
+            .has_heavy_jitter = has_heavy_jitter};
   }
   GeneratedScenario scenario =
       kind == 1 ? QuietFleetWriter{seed}.write_scenario() : generate_fault_scenario(seed);

@@ -66,6 +66,38 @@ TEST_F(TakeoverViolationsTest, AcceptsPreemptionAndHandOverAfterExpiry) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+TEST_F(TakeoverViolationsTest, ComparesLogOfGatewayWithWhatOperatorHasRead) {
+  sender = kRobot;
+  receiver = kAlice;
+  add_record(kAlice, 0s, history::ConnectedRecord{connection});
+  const auto count_contradictions = [&](bool is_received, RangeKind kind, Outcome outcome) {
+    const std::uint32_t index = offer_batch(1s);
+    if (is_received) {
+      receive_datagram(index, 1050ms);
+    }
+    add_record(kGateway, 0s, history::LogRangeRecord{connection, kind, index, 1});
+    add_record(
+        kRobot, 2s,
+        history::OutcomeRecord{
+            connection,
+            {.count = 1, .outcome = outcome, .first_sequence = index, .first_token = index + 1}});
+    return finish_run().at("violations").at("outcome_contradiction").get<int>();
+  };
+  EXPECT_EQ(count_contradictions(true, RangeKind::delivered, Outcome::delivered), 0);
+  EXPECT_EQ(count_contradictions(false, RangeKind::gap, Outcome::unknown), 0);
+  EXPECT_EQ(count_contradictions(false, RangeKind::delivered, Outcome::unknown), 1);
+  EXPECT_EQ(count_contradictions(true, RangeKind::gap, Outcome::unknown), 2);
+  EXPECT_EQ(count_contradictions(true, RangeKind::sent, Outcome::delivered), 3);
+}
+
+TEST_F(TakeoverViolationsTest, ReportsUnplannedResetsAndDelayOfOutcomes) {
+  add_outcome(send_command(kAlice, 1s), Outcome::delivered);
+  add_record(kRobot, 9s, history::ResetRecord{connection});
+  const Json report = finish_run();
+  EXPECT_EQ(report.at("takeovers").at("unplanned_resets"), 1);
+  EXPECT_EQ(report.at("outcome_delay_max_ms"), 7850);
+}
+
 TEST_F(TakeoverViolationsTest, FindsSecondOperator) {
   grant_lease(kBob, 2s);
   send_command(kBob, 2s);

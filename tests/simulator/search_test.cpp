@@ -174,6 +174,10 @@ TEST(SearchSeedTest, RateThatJitterHasDistortedLosesNothingAfterMove) {
   expect_no_failures_with_operators({4'000'140});
 }
 
+TEST(SearchSeedTest, EndOfOldDownlinkMayPrecedeConnectedOfNewGateway) {
+  expect_no_failures_with_operators({52'000'168, 52'001'796});
+}
+
 TEST(SearchSeedTest, LifetimeFromNearerGatewayKeepsQueueOfMessageShort) {
   expect_no_failures_with_operators({7'300'588, 20'001'708, 20'011'564, 20'014'124});
 }

@@ -78,6 +78,13 @@ def lose_relayed_datagrams_silently(history: History) -> History:
         delivery for delivery in history.deliveries if delivery.sequence % 20 != 0])
 
 
+def deny_delivered_commands(history: History) -> History:
+    """Cover all senders, because the operator with a local client may never get the lease."""
+    outcomes = [outcome._replace(outcome="unknown") for outcome in history.outcomes]
+    return replace(history, outcomes=outcomes, command_resolutions={
+        (outcome.node, outcome.sequence): "not_delivered" for outcome in outcomes})
+
+
 SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     delivery_checks.check_no_duplicate: repeat_record("deliveries"),
     delivery_checks.check_integrity:
@@ -109,6 +116,7 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     relay_checks.check_relayed_losses_have_gaps: lose_relayed_datagrams_silently,
     relay_checks.check_relayed_batch_flags:
         change_field("deliveries", "batch_flags", lambda _: [False, False]),
+    relay_checks.check_reconciled_commands: deny_delivered_commands,
     relay_checks.check_operator_event_order:
         change_field("outcomes", "epoch", lambda outcome: outcome.epoch - 1),
     outcome_checks.check_one_outcome: remove_records("outcomes", lambda item: item.sequence == 0),

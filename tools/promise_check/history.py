@@ -21,6 +21,7 @@ class Stream(NamedTuple):
 
 
 Position = tuple[Stream, int]
+CommandId = tuple[str, int | None]  # An operator, and the sequence number in its outcome.
 ConnectionRecord = (records.Delivery | records.Gap | records.Outcome | records.ConnectionEvent
                     | log_reader.LoggedConnection)
 
@@ -60,6 +61,7 @@ class History:
     log_entries: set[log_reader.LogEntry]
     reconcile_status: int
     resolutions: dict[Position, str]
+    command_resolutions: dict[CommandId, str]
 
     @cached_property
     def offers_by_payload(self) -> dict[int, records.Offer]:
@@ -121,18 +123,22 @@ class History:
                    for kind in ("PAUSE", "PAUSE_APPLICATION"))
 
 
-def run_reconcile(binary: Path) -> tuple[int, dict[Position, str]]:
+def run_reconcile(binary: Path) -> tuple[int, dict[Position, str], dict[CommandId, str]]:
     result = subprocess.run([binary, "reconcile", "state"], capture_output=True, check=False)
     Path("reconcile.stderr").write_bytes(result.stderr)
     names = {path.read_text(): path.stem for path in Path().glob("*.pub")}
     resolutions = {}
+    command_resolutions: dict[CommandId, str] = {}
     for row in json.loads(result.stdout)["ranges"]:
         robot = names.get(row["robot"], row["robot"])
         if robot in NODES and not is_operator(robot):
             stream = Stream(robot, row["epoch"], row["direction"] == "up")
             for offset in range(row["count"]):
                 resolutions[stream, row["first_sequence"] + offset] = row["resolution"]
-    return result.returncode, resolutions
+        elif robot in NODES and row["direction"] == "up":
+            for offset in range(row["count"]):
+                command_resolutions[robot, row["first_sequence"] + offset] = row["resolution"]
+    return result.returncode, resolutions, command_resolutions
 
 
 def load_history(binary: Path, plan: Plan) -> History:

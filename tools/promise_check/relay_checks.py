@@ -63,6 +63,17 @@ def check_relayed_batch_flags(history: History) -> Iterator[str]:
             yield f"{delivery} has other batch flags than {result}"
 
 
+def check_reconciled_commands(history: History) -> Iterator[str]:
+    """The row of an unknown command agrees with what the robot's application has read."""
+    payload_ids = {delivery.payload_id for delivery in history.deliveries}
+    for outcome in history.outcomes:
+        result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
+        if result and outcome.outcome == "unknown":
+            resolution = history.command_resolutions.get((outcome.node, outcome.sequence))
+            if resolution == ("not_delivered" if result.payload_id in payload_ids else "delivered"):
+                yield f"{outcome} is falsely resolved as {resolution}"
+
+
 def check_operator_event_order(history: History) -> Iterator[str]:
     """An operator's client gets each event between the start and the reset of its connection."""
     records: list[ConnectionEvent | Gap | Outcome] = [
