@@ -70,6 +70,25 @@ TEST(PlannedMoveTest, KeepsOrderOnLongAndUnequalPaths) {
   check_undriven_moves("{name = 'a', delay_ms = 60}, {name = 'b', delay_ms = 70}", "{}");
 }
 
+TEST(PlannedMoveTest, RepeatedMovesOnLongPathsRefuseForAtMostOneLifetimeEach) {
+  std::string events;
+  for (int index = 0; index < 5; ++index) {
+    events += fmt::format("{{at_s = {}, until_s = {}, gateway = {}, action = 'drain'}},",
+                          2 + (4 * index), 5 + (4 * index), index % 2);
+  }
+  const Report report = simulate_text(fmt::format(R"(duration_s = 22
+warmup_s = 1
+gateways = 2
+path = [{{name = "a", delay_ms = 60}}, {{name = "b", delay_ms = 70}}]
+operator = [{{name = "driver", start_s = 1000}}]
+traffic = [{{rate_pps = 250, size_bytes = 16}}]
+event = [{}])",
+                                                  events));
+  EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 5);
+  EXPECT_EQ(report.get_value("/takeovers/accepted_and_lost"), 0);
+  EXPECT_LE(report.get_number("/takeovers/would_block"), 5 * 250 * 0.15);
+}
+
 TEST(PlannedMoveTest, LosesNothingOnPathsWithJitter) {
   for (const std::string_view link :
        {"delay_ms = 25, jitter_ms = 20", "delay_ms = 10, jitter_ms = 40"}) {
@@ -230,6 +249,8 @@ operator = [{{name = "driver", delay_ms = 10}}]
 {})",
                                                   keys));
   EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 1);
+  EXPECT_EQ(report.get_value("/takeovers/accepted_and_lost"), 0);
+  EXPECT_EQ(report.get_value("/takeovers/unplanned_resets"), 0);
 }
 
 constexpr std::string_view kDrivingTraffic =
@@ -246,6 +267,23 @@ event = [{{at_s = 1, until_s = {}, gateway = 1, action = "drain"}},
          {{at_s = {}, gateway = 0, action = "drain"}}])",
                                   kDrivingTraffic, 13 + (delay_ms / 1000.0),
                                   13.01 + (delay_ms / 1000.0)));
+  }
+}
+
+TEST(PlannedMoveTest, OperatorGetsUnplannedResetIfNewGatewayCrashesBeforeItRelays) {
+  // The robot then returns to its first gateway, or takes a third one.
+  for (const std::string_view keys :
+       {"gateways = 2\nevent = [{at_s = 3, until_s = 3.3, gateway = 0, action = 'drain'}",
+        "gateways = 3\nevent = [{at_s = 3, gateway = 0, action = 'drain'}"}) {
+    const Report report = simulate_text(fmt::format(R"(duration_s = 9
+warmup_s = 2
+path = [{{name = "lte", delay_ms = 20}}]
+operator = [{{name = "driver", delay_ms = 10}}]
+traffic = [{}]
+{}, {{at_s = 3.07, gateway = 1, action = "kill"}}])",
+                                                    kDrivingTraffic, keys));
+    EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 1) << keys;
+    EXPECT_EQ(report.get_value("/takeovers/unplanned_resets"), 2) << keys;
   }
 }
 

@@ -5,15 +5,20 @@
 namespace mpdgram::simulator {
 namespace {
 
-/// Expects each command that the second operator of the scenario `text` accepts to be delivered.
-void expect_supervisor_deliveries(const std::string& text) {
-  SCOPED_TRACE(text);
+std::stringstream list_history(const std::string& text) {
   std::stringstream listing;
-  ASSERT_TRUE(simulate_scenario(
+  EXPECT_TRUE(simulate_scenario(
       scenario::parse_scenario(text, "preemption.toml").value(),
       {.thread_count = 1, .listed_robot = 0, .listing_callback = [&](const std::string& lines) {
          listing << lines;
        }}));
+  return listing;
+}
+
+/// Expects each command that the second operator of the scenario `text` accepts to be delivered.
+void expect_supervisor_deliveries(const std::string& text) {
+  SCOPED_TRACE(text);
+  std::stringstream listing = list_history(text);
   int outcome_count = 0;
   for (std::string line; std::getline(listing, line);) {
     if (line.find("operator 1: outcome") != std::string::npos) {
@@ -48,6 +53,29 @@ traffic = [{{direction = "down", peer = "operator", priority = "high", rate_pps 
 event = [{{at_s = 2, gateway = 0, action = "drain"}}])",
                                              time_ms / 1e3));
   }
+}
+
+TEST(PreemptionTest, OnlyOperatorThatHasWaitedForAnotherStartsWithGap) {
+  std::stringstream listing = list_history(R"(duration_s = 6
+path = [{name = "lte", delay_ms = 10}]
+operator = [{name = "alice", delay_ms = 5}, {name = "sue", delay_ms = 5, supervisor = true, start_s = 1},
+            {name = "bob", delay_ms = 5, start_s = 2}]
+traffic = [{peer = "operator", rate_pps = 100}]
+event = [{at_s = 4, operator = "sue", action = "drain"}])");
+  std::vector<std::string> gaps;
+  for (std::string line; std::getline(listing, line);) {
+    // A takeover's end has gaps too.
+    const auto is_gap_of = [&](int index, double end_s) {
+      return line.find(fmt::format("operator {}: gap", index)) != std::string::npos &&
+             std::stod(line) < end_s;
+    };
+    if (is_gap_of(0, 1) || is_gap_of(1, 4) || is_gap_of(2, 6)) {
+      gaps.push_back(line);
+    }
+  }
+  ASSERT_EQ(gaps.size(), 1U) << testing::PrintToString(gaps);
+  EXPECT_NE(gaps[0].find("operator 2"), std::string::npos);
+  EXPECT_GT(std::stoi(gaps[0].substr(gaps[0].rfind('=') + 1)), 150) << gaps[0];
 }
 
 TEST(PreemptionTest, CopyOfRequestDisplacesNoLongCommand) {

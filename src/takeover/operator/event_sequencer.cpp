@@ -23,16 +23,37 @@ void EventSequencer::write_resets(Predicate predicate) {
 
 void EventSequencer::write_stream_event(const Event& event, const Link* link) {
   if (const auto* reset = std::get_if<Reset>(&event.detail)) {
-    std::ranges::find(connections_, event.epoch, &Connection::epoch)->reset = *reset;
+    Connection& ended = *std::ranges::find(connections_, event.epoch, &Connection::epoch);
+    // A robot that is back at the same gateway has lost the connection to which it had moved.
+    const bool is_planned_move = reset->is_planned_move && (&ended == &connections_.back() ||
+                                                            ended.link != connections_.back().link);
+    ended.reset = Reset{reset->reason, is_planned_move};
     write_resets([&](const Connection& connection) {
-      return !reset->is_planned_move && connection.epoch <= event.epoch;
+      return !is_planned_move && connection.epoch <= event.epoch;
     });
+    return;
+  }
+  if (const auto* gap = std::get_if<Gap>(&event.detail); gap != nullptr && !has_stream_started_) {
+    if (!connections_.empty() && event.epoch == get_epoch()) {
+      std::optional<Gap>& initial_gap = connections_.back().initial_gap;
+      const SequenceNumber first_sequence = initial_gap.value_or(*gap).first_sequence;
+      initial_gap = Gap{first_sequence, gap->first_sequence + gap->count - first_sequence};
+    }
     return;
   }
   host_.write_event(event, robot_name_);
   if (std::holds_alternative<Connected>(event.detail)) {
     write_resets([link](const Connection& connection) { return connection.link == link; });
     connections_.push_back({event.epoch, link});
+  }
+}
+
+void EventSequencer::start_stream() {
+  if (std::exchange(has_stream_started_, true) || !has_waited_for_holder_ || connections_.empty()) {
+    return;
+  }
+  if (const std::optional<Gap>& gap = connections_.back().initial_gap) {
+    write_event(*gap);
   }
 }
 

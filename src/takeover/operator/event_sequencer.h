@@ -19,6 +19,10 @@ class EventSequencer {
 
   /// Takes a Connected, Gap or Reset event of the RelayReceiver. `link` has the newest connection.
   void write_stream_event(const Event& event, const Link* link);
+  /// No Gap is written before this call. After record_wait_for_holder, it writes one for all of
+  /// those since the latest Connected.
+  void start_stream();
+  void record_wait_for_holder() { has_waited_for_holder_ = true; }
   /// Notes that the applications got a datagram of the newest connection.
   void record_delivery(TimePoint deadline);
   /// Writes an event of the connection through `link`, or else of the newest one.
@@ -39,7 +43,8 @@ class EventSequencer {
     const Link* link = nullptr;
     bool is_reachable = true;
     TimePoint read_deadline = TimePoint::min();
-    std::optional<Reset> reset;  ///< It has not been written yet.
+    std::optional<Reset> reset;      ///< It has not been written yet.
+    std::optional<Gap> initial_gap;  ///< Spans the gaps before start_stream.
   };
 
   /// Ends the connections that have a `reset` and satisfy `predicate`.
@@ -52,6 +57,8 @@ class EventSequencer {
   std::string robot_name_;
   CommandTracker& commands_;
   std::deque<Connection> connections_;  ///< The oldest first.
+  bool has_stream_started_ = false;
+  bool has_waited_for_holder_ = false;
   std::optional<PendingCommands> recorded_commands_;
 };
 

@@ -151,6 +151,13 @@ void RelayReceiver::handle_reset(const RelayedReset& reset) {
   }
 }
 
+void RelayReceiver::check_predecessor(Epoch epoch, Epoch previous_epoch) {
+  if (current_.state != State::receiving && epoch > current_.epoch &&
+      previous_epoch != current_.epoch) {
+    end_connection(kInterruptedMoveReset);
+  }
+}
+
 void RelayReceiver::stop_receiving(Epoch epoch) {
   if (is_receiving(epoch)) {
     current_.state = State::leaving;

@@ -29,6 +29,9 @@ class RelayReceiver {
   void handle_robot_restart(TimePoint now, Epoch epoch);
   /// After a planned move, the connection's deferred messages still arrive, in the next epoch.
   void handle_reset(const RelayedReset& reset);
+  /// Notes that the robot's connection `epoch` began with a planned move from `previous_epoch`, or
+  /// without one if that is 0. A move from another connection has then lost one in between.
+  void check_predecessor(Epoch epoch, Epoch previous_epoch);
   /// Lets the next connection start a planned move before the RelayedReset of `epoch` has arrived.
   void stop_receiving(Epoch epoch);
   /// For a reset of the operator's leg. If the robot's connection outlives it, the stream continues

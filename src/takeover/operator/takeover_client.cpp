@@ -113,8 +113,13 @@ void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& deliver
     if (!check_sender(link.endpoint.get_time(), delivery.capture_time, datagram.epoch, *message)) {
       return;
     }
-    if (const auto* status = std::get_if<LeaseStatus>(&*message);
-        status != nullptr && status->previous_epoch != 0) {
+    const auto* const status = std::get_if<LeaseStatus>(&*message);
+    // A later status no longer names a previous connection that has closed.
+    if (status != nullptr && status->session == config_.session &&
+        (status->previous_epoch != 0 || datagram.sequence == 0)) {
+      receiver_.check_predecessor(datagram.epoch, status->previous_epoch);
+    }
+    if (status != nullptr && status->previous_epoch != 0) {
       handle_planned_move(link, status->previous_epoch, datagram.epoch);
     }
   }
@@ -206,7 +211,9 @@ void TakeoverClient::accept_datagram(Link& link, const Delivery& delivery,
   if (datagram.part != RelayedPart::deferred) {  // That may come from the previous gateway.
     record_arrival(now, link, datagram.epoch);
   }
-  has_stream_started_ = has_stream_started_ || !message;
+  if (!message) {
+    events_.start_stream();
+  }
   count_stream({.arrived = datagram.part == RelayedPart::placeholder ? 0U : 1U});
   write_stream_events();
   is_robot_reachable_ = true;
@@ -286,7 +293,12 @@ void TakeoverClient::handle_robot_message(TimePoint now, TimePoint send_time,
                                           const ControlMessage& message) {
   if (const auto* status = std::get_if<LeaseStatus>(&message)) {
     lease_.handle_status(now, send_time, *status);
-    has_stream_started_ = has_stream_started_ || lease_.is_holder();
+    if (lease_.is_holder()) {
+      events_.start_stream();
+    } else if (status->is_held() && robot_link_->answer &&
+               (status->is_supervisor || !robot_link_->answer->is_supervisor)) {
+      events_.record_wait_for_holder();
+    }
     receiver_.set_reports_skips(status->reader_version != reader_version_);
     monitor_.record_status(*status, now - send_time, lease_.is_holder());
     if (route_.set_limited(status->awaits_readiness) && !status->awaits_readiness) {
@@ -499,9 +511,7 @@ void TakeoverClient::write_stream_events() {
     if (std::holds_alternative<Reset>(event.detail)) {
       monitor_.record_reset();
     }
-    if (has_stream_started_ || !std::holds_alternative<Gap>(event.detail)) {
-      events_.write_stream_event(event, robot_link_);
-    }
+    events_.write_stream_event(event, robot_link_);
     if (std::holds_alternative<Connected>(event.detail)) {
       unblock_senders();
     }
@@ -555,9 +565,13 @@ std::string TakeoverClient::check_route(TimePoint now) const {
   if (robot_link_ == nullptr) {
     return incompatibility_.empty() ? describe_silence(links_) : incompatibility_;
   }
-  if (selector_.is_ambiguous() ||
-      std::ranges::any_of(links_, [now](const Link& link) { return link.awaits_answer(now); })) {
-    return "another robot may still answer to its name";
+  if (selector_.is_ambiguous()) {
+    return "two processes have recently answered to its name, as after a restart of its daemon";
+  }
+  for (const Link& link : links_) {
+    if (link.awaits_answer(now)) {
+      return fmt::format("gateway {} has not had the time to answer yet", link.name);
+    }
   }
   const Milliseconds base_age = monitor_.get_health().base_age;
   return config_.max_lifetime < base_age ? describe_distance(base_age) : "";

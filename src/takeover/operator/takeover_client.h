@@ -126,8 +126,6 @@ class TakeoverClient {
   /// Those on which no command can overtake the latest request. Used only during a preemption.
   std::set<std::uint16_t> ordered_subchannels_;
   bool is_blocked_ = false;
-  /// Before the first grant only statuses are relayed, so the other numbers are no losses.
-  bool has_stream_started_ = false;
   TimePoint start_time_;
   std::string incompatibility_;  ///< Describes the latest Unsupported message.
   TimePoint blocking_reason_log_time_;
