@@ -165,10 +165,7 @@ class RollingRestartWriter : ScenarioWriter {
     for (std::uint32_t path = draw_count(1, 2); path-- > 0;) {
       begin_table("path");
       write_path_name("name", path);
-      const std::uint32_t extra_jitter_ms =
-          has_heavy_jitter ? draw_count(2, std::min(max_delay_ms - 4, 25U)) : 0;
-      write_number("jitter_ms", extra_jitter_ms + draw_count(0, 3));
-      write_link(max_delay_ms - extra_jitter_ms);
+      write_jittery_link(max_delay_ms, has_heavy_jitter);
       if (has_mtu_limits && draw_chance(0.7)) {
         write_number("mtu_bytes", draw_count(1280, 1460));
       }
@@ -254,6 +251,13 @@ class RollingRestartWriter : ScenarioWriter {
     min_rate_mbps_ = std::min(min_rate_mbps_, rate_mbps);
     write_number("rate_mbps", rate_mbps);
     write_interval("delay_ms", draw_chance(0.4) ? max_delay_ms * 3 / 4 : 2, max_delay_ms);
+  }
+
+  void write_jittery_link(std::uint32_t max_delay_ms, bool has_heavy_jitter) {
+    const std::uint32_t extra_jitter_ms =
+        has_heavy_jitter ? draw_count(2, std::min(max_delay_ms - 4, 25U)) : 0;
+    write_number("jitter_ms", extra_jitter_ms + draw_count(0, 3));
+    write_link(max_delay_ms - extra_jitter_ms);
   }
 
   static constexpr ChannelId kMessageChannel = 9;
