@@ -1,6 +1,8 @@
 // Maintenance removes delivery records, and so does a disk that loses synced writes. Only the
 // second is a contradiction.
 
+#include <fstream>
+
 #include "reconcile/reconciler_fixture.h"
 #include "runtime/log/segment_recovery.h"
 
@@ -176,11 +178,22 @@ TEST_F(CoverageTest, LeavesConnectionOfAnOperatorsMissingLinkUnverified) {
 
 TEST_F(CoverageTest, ArchiveAmongTheInputsMakesNoHoleInTheSendersLog) {
   const auto segment = write_complete_run();
-  write_complete_run();
+  remove_trailer(write_complete_run());
   rename(segment, directory.get_path() / segment.filename());
   ++opened.epoch;  // The gateway crashes before it logs this connection.
   write_segment(Role::robot, {make_range(RangeKind::delivered, 0, 5)});
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 delivered"));
+}
+
+TEST_F(CoverageTest, SnapshotWithCorruptFrameShowsNoContradiction) {
+  start_connection();
+  const auto segment = write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 10),
+                                                     make_range(RangeKind::delivered, 10, 20),
+                                                     make_range(RangeKind::delivered, 20, 30)});
+  std::fstream{segment}.seekp(-40, std::ios::end).put('x');
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-10 acknowledged_but_missing"));
+  EXPECT_THAT(resolve_ranges({.is_snapshot = true}), ElementsAre("0-10 unverified"));
+  EXPECT_TRUE(log_index.input.has_damage());
 }
 
 TEST_F(CoverageTest, PrefersOriginalSegmentToRestoredCopyInLargerFile) {

@@ -38,6 +38,14 @@ TEST_F(OpenEndTest, FollowsArrivalsThatReceiverCouldNotConfirm) {
   EXPECT_THAT(open_ends, testing::ElementsAre("10- not_delivered"));
 }
 
+TEST_F(OpenEndTest, ExplainsConnectionThatOnlyReceiverHasLogged) {
+  write_crashed_log();
+  ++opened.epoch;
+  write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 3)});
+  EXPECT_THAT(resolve_ranges(),
+              testing::UnorderedElementsAre("0-3 delivered", "0-5 indeterminate"));
+}
+
 TEST_F(OpenEndTest, IsAbsentIfSenderClosedBeforeItsCrash) {
   write_crashed_log({{kOpened.connection_id}});
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-5 indeterminate"));

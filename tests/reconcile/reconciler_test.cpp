@@ -24,6 +24,14 @@ TEST_F(ReconcilerTest, CountsNoUnknownOutcomeWithoutSenderLog) {
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-20 received"));
 }
 
+TEST_F(ReconcilerTest, CountsNoUnknownOutcomeAfterLastGivenSegmentOfSender) {
+  write_segment(Role::robot, {make_range(sent, 0, 5)});
+  write_segment(Role::gateway, {make_range(delivered, 0, 20)});
+  ++opened.epoch;
+  write_segment(Role::gateway, {make_range(delivered, 0, 30)});
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 delivered", "5-20 received", "0-30 received"));
+}
+
 TEST_F(ReconcilerTest, KeepsDirectionsApart) {
   write_segment(Role::gateway, {make_range(sent, 0, 5), make_range(gap, 0, 3)});
   write_segment(Role::robot, {make_range(sent, 0, 3), make_range(delivered, 0, 5)});
@@ -49,7 +57,8 @@ TEST_F(ReconcilerTest, TreatsCloseAsGapButNotRecordsLostBeforeIt) {
 
 TEST_F(ReconcilerTest, SplitsRangeWhereSendIdentifiersSkipOrWereNotLogged) {
   write_segment(Role::robot,
-                {make_range(sent, 0, 5), make_range(refused, 5, 105), make_range(sent, 5, 8, 100)});
+                {make_range(sent, 0, 5), make_range(refused, 5, 105), make_range(sent, 5, 8, 100)},
+                {{kOpened.connection_id}});
   write_segment(Role::gateway, {make_range(delivered, 0, 10)});
   ASSERT_THAT(resolve_ranges(), ElementsAre("0-5 delivered", "5-8 delivered", "8-10 delivered"));
   EXPECT_EQ(findings[0].range.first_send_id, 0);

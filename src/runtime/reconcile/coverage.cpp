@@ -24,8 +24,13 @@ bool is_crash_excluded(const log::SegmentFile& file, const log::SegmentFile& lat
 
 Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot) : log_index_(log_index) {
   add_segments(is_snapshot);
+  if (is_snapshot) {
+    for (const CorruptRange& range : log_index.input.corrupt_ranges) {
+      corrupt_copies_.insert(range.path.string());
+    }
+  }
   find_holes();
-  find_logs_with_holes();
+  classify_logs();
   for (const auto& [key, connection] : log_index.connections) {
     const std::vector<Appearance>& appearances = connection.appearances[Role::robot];
     if (!appearances.empty() &&
@@ -108,10 +113,16 @@ void Coverage::find_holes() {
 }
 
 // An endpoint's segments may be spread over its `log` directory and archives.
-void Coverage::find_logs_with_holes() {
+void Coverage::classify_logs() {
   std::map<std::string, std::set<log::SegmentName>> names_by_directory;
-  for (const InputSegment& segment : log_index_.segments) {
-    names_by_directory[segment.file.get_directory()].insert(segment.name);
+  std::multimap<std::string, WallTime> unfinished_times;
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    const auto& [file, name, predecessor] = log_index_.segments[index];
+    names_by_directory[file.get_directory()].insert(name);
+    if (states_[index].tail == Tail::crashed || file.has_writer ||
+        file.end == log::SegmentEnd::interrupted) {
+      unfinished_times.emplace(file.get_directory(), file.start_time.value_or(WallTime::max()));
+    }
   }
   std::map<EndpointKey, std::set<std::string>> directories;
   for (const auto& [key, connection] : log_index_.connections) {
@@ -126,6 +137,9 @@ void Coverage::find_logs_with_holes() {
     std::set<log::SegmentName> names;
     for (const std::string& directory : endpoint_directories) {
       names.insert(names_by_directory[directory].begin(), names_by_directory[directory].end());
+      for (auto [entry, end] = unfinished_times.equal_range(directory); entry != end; ++entry) {
+        unfinished_times_[endpoint] = std::max(unfinished_times_[endpoint], entry->second);
+      }
     }
     if (std::ranges::any_of(names, [&](const log::SegmentName& name) {
           return name.segment_index > 0 &&
@@ -165,6 +179,9 @@ std::vector<SequenceInterval> Coverage::get_covered_sequences(const ConnectionKe
                          is_lost_in_crash(make_epoch_key(key, receiver));
     return {is_lost ? SequenceInterval{0, log::kSequenceLimit} : SequenceInterval{}};
   }
+  if (has_corrupt_copy(appearances)) {
+    return {};
+  }
   // Deliveries are logged in order, so consecutive segments cover all between their first and last.
   std::vector<SequenceInterval> intervals;
   const Appearance* previous = nullptr;
@@ -187,16 +204,40 @@ std::vector<SequenceInterval> Coverage::get_covered_sequences(const ConnectionKe
 
 SequenceInterval Coverage::get_unlogged_sends(const ConnectionKey& key, Role sender) const {
   const std::vector<Appearance>& appearances = log_index_.connections.at(key).appearances[sender];
+  if (has_corrupt_copy(appearances)) {
+    return {};
+  }
   const SequenceNumber logged_end = log_index_.connections.at(key).find_logged_end(sender, sender);
   const PublicKey& sender_key = key.get_key(sender);
   if (log_index_.writer_keys[sender].contains(sender_key) &&
       !logs_with_holes_.contains({sender, sender_key})) {
-    return {0, ends_in_copy(key, sender) ? logged_end : log::kSequenceLimit};
+    return {0, outlasts_log(key, sender) ? logged_end : log::kSequenceLimit};
   }
   if (appearances.empty() || states_[appearances.back().segment_index].tail != Tail::crashed) {
     return {};
   }
   return {logged_end, log::kSequenceLimit};
+}
+
+bool Coverage::outlasts_log(const ConnectionKey& key, Role writer) const {
+  const ConnectionIndex& connection = log_index_.connections.at(key);
+  if (!connection.appearances[writer].empty()) {
+    return ends_in_copy(key, writer) ||
+           (!connection.reset_reasons[writer] &&
+            states_[connection.appearances[writer].back().segment_index].tail == Tail::finished);
+  }
+  const auto [endpoint, robot_key, epoch] = make_epoch_key(key, writer);
+  const auto first = appearances_.lower_bound({endpoint, robot_key, Epoch{}});
+  const auto next = appearances_.lower_bound({endpoint, robot_key, epoch});
+  if (next != appearances_.upper_bound({endpoint, robot_key, Epoch{~std::uint64_t{0}}})) {
+    return false;
+  }
+  // The connection follows all that the log has, unless the writer had no time to commit it.
+  const auto unfinished = unfinished_times_.find(endpoint);
+  return unfinished == unfinished_times_.end() ||
+         (next != first &&
+          log_index_.segments[std::prev(next)->second->back().segment_index].file.start_time >
+              unfinished->second);
 }
 
 bool Coverage::ends_in_copy(const ConnectionKey& key, Role writer) const {
@@ -222,6 +263,12 @@ bool Coverage::ends_in_crash(const ConnectionKey& key, Role writer) const {
   return is_logged
              ? states_[index].tail == Tail::crashed || file.end == log::SegmentEnd::interrupted
              : is_lost_in_crash(make_epoch_key(key, writer));
+}
+
+bool Coverage::has_corrupt_copy(const std::vector<Appearance>& appearances) const {
+  return std::ranges::any_of(appearances, [this](const Appearance& appearance) {
+    return corrupt_copies_.contains(log_index_.segments[appearance.segment_index].file.path);
+  });
 }
 
 bool Coverage::is_empty(std::size_t segment_index) const {

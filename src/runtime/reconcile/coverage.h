@@ -56,8 +56,12 @@ class Coverage {
   void add_segments(bool is_snapshot);
   void add_segment(std::size_t index, bool is_snapshot);
   void find_holes();
-  void find_logs_with_holes();
+  /// Sets `logs_with_holes_` and `unfinished_times_`.
+  void classify_logs();
+  /// Returns true if `writer` may have logged more of the connection `key` after its last input.
+  [[nodiscard]] bool outlasts_log(const ConnectionKey& key, Role writer) const;
   void add_connection(const EpochKey& key, const std::vector<Appearance>& appearances);
+  [[nodiscard]] bool has_corrupt_copy(const std::vector<Appearance>& appearances) const;
   [[nodiscard]] bool is_empty(std::size_t segment_index) const;
   [[nodiscard]] bool is_opening(const Appearance& appearance) const;
   [[nodiscard]] bool is_successor(std::size_t earlier_index, std::size_t later_index) const;
@@ -74,8 +78,12 @@ class Coverage {
   std::map<EpochKey, const std::vector<Appearance>*> appearances_;
   /// By directory, the start times of the segments before and after each hole in a worker's series.
   std::multimap<std::filesystem::path, std::pair<WallTime, WallTime>> holes_;
+  /// The paths of a snapshot's corrupt segments. A slow copy has zeros where later commits went.
+  std::set<std::string> corrupt_copies_;
   std::set<PublicKey> operator_keys_;
   std::set<EndpointKey> logs_with_holes_;
+  /// When each log's latest segment began whose writer has crashed or still runs.
+  std::map<EndpointKey, WallTime> unfinished_times_;
   std::set<EndpointKey> logs_with_empty_start_;
   std::set<EndpointKey> logs_with_empty_end_;
 };
