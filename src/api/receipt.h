@@ -51,6 +51,14 @@ class Receipt {
       state_->unconfirmed_disposition = Disposition::unread;
     }
   }
+  /// Returns false once an application has got the datagram, and for an empty receipt.
+  [[nodiscard]] bool is_pending() const { return state_ && state_->receiver != nullptr; }
+  /// Returns true if no other copy is left, and none can have passed the datagram on.
+  [[nodiscard]] bool is_only_copy() const {
+    return is_pending() && state_->use_count() == 1 &&
+           (state_->unconfirmed_disposition == Disposition::dropped ||
+            state_->unconfirmed_disposition == Disposition::unread);
+  }
   /// Replaces the tally that counts the datagram if it is dropped. The receipt may outlive `tally`.
   void set_drop_tally(const DropTally& tally) const {
     if (state_) {

@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kPendingSubject = "pending";
 constexpr std::string_view kDeliveredSubject = "delivered";
 constexpr std::string_view kGapSubject = "gap";
+constexpr std::string_view kRelayedSubject = "relayed";
 
 template <typename... Numbers>
 EventRecord encode_numbers(std::string_view subject, std::uint64_t count, Numbers... numbers) {
@@ -36,6 +37,32 @@ std::optional<std::array<std::uint64_t, kCount>> decode_numbers(const EventRecor
 }
 
 }  // namespace
+
+std::uint64_t get_key_prefix(const PublicKey& key) {
+  std::uint64_t prefix = 0;
+  for (const std::byte byte : std::span{key.bytes}.first(sizeof(prefix))) {
+    prefix = prefix << 8U | std::to_integer<std::uint64_t>(byte);
+  }
+  return prefix;
+}
+
+EventRecord encode_relayed_range(const RelayedRange& range) {
+  const auto& [source, target, is_only_copy, count] = range;
+  return encode_numbers(kRelayedSubject, count, source.key_prefix, source.epoch,
+                        source.first_sequence, target.key_prefix, target.epoch,
+                        target.first_sequence, is_only_copy ? 1U : 0U);
+}
+
+std::optional<RelayedRange> decode_relayed_range(const EventRecord& record) {
+  if (const auto numbers = decode_numbers<7>(record, kRelayedSubject)) {
+    const auto& fields = *numbers;
+    return RelayedRange{{fields[0], fields[1], fields[2]},
+                        {fields[3], fields[4], fields[5]},
+                        fields[6] != 0,
+                        record.count};
+  }
+  return std::nullopt;
+}
 
 EventRecord encode_command_range(const CommandRange& range) {
   return encode_numbers({}, range.count, range.epoch, range.first_sequence, range.first_send_id,

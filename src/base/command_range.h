@@ -2,7 +2,8 @@
 
 // The log records by which `reconcile` follows an operator's commands from end to end. All are
 // events of EventKind::commands, whose subject tells them apart. Their sequence numbers are those
-// of the operator's outcomes, which no two takeovers share.
+// of the operator's outcomes, which no two takeovers share. RelayedRange serves the other
+// direction.
 
 #include <optional>
 
@@ -37,6 +38,26 @@ struct SettledCommands {
   std::uint64_t count = 0;
 };
 
+/// A datagram on a gateway's connection with a robot or an operator.
+struct LegPosition {
+  std::uint64_t key_prefix = 0;  ///< Of that peer's public key.
+  Epoch epoch = 0;
+  SequenceNumber first_sequence = 0;
+};
+
+/// Datagrams of a robot that a gateway has sent to an operator, without a confirmation in time.
+struct RelayedRange {
+  LegPosition source;
+  LegPosition target;
+  bool is_only_copy = false;  ///< No application of the gateway can have got them.
+  std::uint64_t count = 0;
+};
+
+/// Returns the first 8 bytes of `key` as a big-endian number.
+[[nodiscard]] std::uint64_t get_key_prefix(const PublicKey& key);
+
+[[nodiscard]] EventRecord encode_relayed_range(const RelayedRange& range);
+[[nodiscard]] std::optional<RelayedRange> decode_relayed_range(const EventRecord& record);
 [[nodiscard]] EventRecord encode_command_range(const CommandRange& range);
 [[nodiscard]] std::optional<CommandRange> decode_command_range(const EventRecord& record);
 [[nodiscard]] EventRecord encode_pending_commands(const PendingCommands& commands);

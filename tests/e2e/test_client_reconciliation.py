@@ -90,9 +90,12 @@ class Stream:
             lambda: sum(len(sender.get_outcomes()) for sender in self._senders)
             == len(self._payloads), "each datagram has an outcome")
 
+    def pause_receiver(self) -> None:
+        self._receiver.is_receiving = False
+
     def stop_daemons(self) -> None:
         self.wait_for_outcomes()
-        self._receiver.is_receiving = False
+        self.pause_receiver()
         for daemon in reversed(self.daemons.values()):
             daemon.stop()
 
@@ -238,3 +241,14 @@ def test_last_datagram_of_a_crashed_daemon_has_a_row(fleet: Fleet, link: Link) -
     assert [(row["first_sequence"], row["count"], row["resolution"]) for row in rows
             if row["direction"] == "up"] in (
         [(0, 0, "indeterminate")], [(0, 1, "indeterminate"), (1, 0, "indeterminate")])
+
+
+def test_datagrams_that_the_operator_has_not_read_are_resolved(stream: Stream) -> None:
+    stream.start_operator()
+    stream.attach_clients("r1", "alice")
+    stream.send_datagrams()
+    stream.pause_receiver()
+    stream.send_datagrams()
+    stream.stop_daemons()
+
+    check_results(stream.list_results("r1", "up"))

@@ -153,6 +153,40 @@ TEST_F(RelayTest, PassesLossHintThatFollowsOutcome) {
   EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::unobserved));
 }
 
+TEST_F(RelayTest, LogsPositionOnOperatorLegAlsoAfterReceiptTimeout) {
+  grant_lease_to_alice();
+  receive_slices({3, 4, 5});
+  const SendToken token = operator_side.sent.back().options.token;
+  robot_relay.handle_tick(kStart + 3s);
+  handle_event(
+      {kAlice, 9, OutcomeReport{.count = 2, .first_sequence = 71, .first_token = token + 1}});
+  run_workers();
+  using testing::FieldsAre;
+  EXPECT_THAT(robot_side.relayed_ranges,
+              ElementsAre(FieldsAre(FieldsAre(0, 1, 4), FieldsAre(0, 9, 71), true, 2)));
+}
+
+TEST_F(RelayTest, LogsWhetherOwnApplicationMayHaveRelayedDatagram) {
+  grant_lease_to_alice();
+  const auto relay_datagram = [&](const auto& use_copy) {
+    Delivery delivery = make_delivery(kRobot, 2, {});
+    handle_delivery(delivery);
+    run_workers();
+    use_copy(delivery.receipt);
+    handle_event(
+        {kAlice, 1,
+         OutcomeReport{.count = 1, .first_token = operator_side.sent.back().options.token}});
+    run_workers();
+    return std::exchange(robot_side.relayed_ranges, {});
+  };
+  EXPECT_TRUE(relay_datagram([](api::Receipt& copy) { copy = {}; }).at(0).is_only_copy);
+  EXPECT_FALSE(relay_datagram([](api::Receipt& /*copy*/) {}).at(0).is_only_copy);
+  EXPECT_FALSE(relay_datagram([](api::Receipt& copy) { std::exchange(copy, {}).mark_unknown(); })
+                   .at(0)
+                   .is_only_copy);
+  EXPECT_THAT(relay_datagram([](api::Receipt& copy) { copy.confirm(); }), IsEmpty());
+}
+
 TEST_F(RelayTest, SettlesCommandWithOutcomeOfSecondLeg) {
   grant_lease_to_alice();
   for (const auto& [outcome, expected_disposition] :

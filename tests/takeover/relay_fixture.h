@@ -82,7 +82,11 @@ class FakeGateway : public api::InternalGateway {
   }
   [[nodiscard]] TimePoint get_time() const override { return now; }
 
-  void record_event(std::optional<PeerId> /*peer*/, const EventRecord& /*record*/) override {}
+  void record_event(std::optional<PeerId> /*peer*/, const EventRecord& record) override {
+    if (const auto range = decode_relayed_range(record)) {
+      relayed_ranges.push_back(*range);
+    }
+  }
 
   MOCK_METHOD(void, set_transmission_observer, (TransmissionObserver), (override));
   MOCK_METHOD(void, set_event_observer, (const EventObserver&), (override));
@@ -125,6 +129,7 @@ class FakeGateway : public api::InternalGateway {
   TimePoint now = kStart;
   std::vector<SentDatagram> sent;
   std::vector<std::size_t> batch_sizes;
+  std::vector<RelayedRange> relayed_ranges;
   bool is_refusing = false;
   std::optional<PeerId> standby_robot;
   std::vector<ChannelId> read_channels;

@@ -5,22 +5,8 @@
 namespace mpdgram::reconcile {
 namespace {
 
-using CommandInterval = boost::icl::discrete_interval<std::uint64_t>;
-
-/// Bounds the memory. Each such group costs one more reading of the robots' segments.
-constexpr std::size_t kMaxDeferredCount = 16384;
 /// More than an operator sends after its last commit.
 constexpr std::uint64_t kMaxUnloggedCount = std::uint64_t{1} << 24U;
-
-CommandInterval make_interval(SequenceNumber first_sequence, std::uint64_t count) {
-  const std::uint64_t first{std::min(first_sequence, log::kSequenceLimit)};
-  return CommandInterval::right_open(first,
-                                     first + std::min(count, std::uint64_t{log::kSequenceLimit}));
-}
-
-CommandInterval get_interval(const Finding& finding, std::uint64_t extra_count = 0) {
-  return make_interval(finding.range.first_sequence, finding.range.count + extra_count);
-}
 
 }  // namespace
 
@@ -104,7 +90,7 @@ CommandResolver::Settlements CommandResolver::read_settlements(const SequenceSet
     for (const EventRecord& record : commit.batch.events) {
       if (const auto commands = decode_settled_commands(record)) {
         (commands->is_delivered ? settlements.delivered : settlements.gaps) +=
-            sequences & make_interval(commands->first_sequence, commands->count);
+            select_sequences(sequences, make_interval(commands->first_sequence, commands->count));
       }
     }
   };
@@ -118,28 +104,15 @@ CommandResolver::Settlements CommandResolver::read_settlements(const SequenceSet
 
 void CommandResolver::report_findings(const Finding& finding, const SequenceSet& sequences,
                                       const Settlements& settlements) const {
-  std::map<std::uint64_t, ResolvedRange> ranges;
-  const auto add_ranges = [&](const SequenceSet& parts, Resolution resolution) {
-    for (const CommandInterval& part : parts) {
-      const std::uint64_t first = boost::icl::first(part);
-      ResolvedRange& range = ranges[first] = finding.range;
-      if (range.first_send_id) {
-        *range.first_send_id += first - std::uint64_t{range.first_sequence};
-      }
-      range.resolution = resolution;
-      range.first_sequence = first;
-      range.count = boost::icl::length(part);
-    }
-  };
   const SequenceSet delivered = settlements.delivered & sequences;
   const SequenceSet gaps = settlements.gaps & sequences;
-  add_ranges(delivered, finding.range.resolution == Resolution::received ? Resolution::received
-                                                                         : Resolution::delivered);
-  add_ranges(gaps, Resolution::not_delivered);
-  add_ranges((sequences & get_interval(finding)) - delivered - gaps, Resolution::indeterminate);
-  for (const auto& [first, range] : ranges) {
-    visitor_({finding.connection, finding.names, finding.sender, range});
-  }
+  const bool is_received = finding.range.resolution == Resolution::received;
+  split_by_resolution(
+      finding,
+      {{is_received ? Resolution::received : Resolution::delivered, delivered},
+       {Resolution::not_delivered, gaps},
+       {Resolution::indeterminate, (sequences & get_interval(finding)) - delivered - gaps}},
+      visitor_);
 }
 
 }  // namespace mpdgram::reconcile

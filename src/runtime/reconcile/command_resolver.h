@@ -2,10 +2,9 @@
 
 #include <vector>
 
-#include <boost/icl/interval_set.hpp>
-
 #include "runtime/reconcile/coverage.h"
 #include "runtime/reconcile/reconciler.h"
+#include "runtime/reconcile/sequence_set.h"
 
 namespace mpdgram::reconcile {
 
@@ -22,8 +21,6 @@ class CommandResolver {
   void finish_findings();
 
  private:
-  using SequenceSet = boost::icl::interval_set<std::uint64_t>;
-
   struct Settlements {
     SequenceSet delivered;
     SequenceSet gaps;

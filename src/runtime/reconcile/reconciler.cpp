@@ -9,6 +9,7 @@
 #include "runtime/reconcile/coverage.h"
 #include "runtime/reconcile/direction_join.h"
 #include "runtime/reconcile/pass_plan.h"
+#include "runtime/reconcile/relay_resolver.h"
 #include "runtime/reconcile/send_id_translator.h"
 
 namespace mpdgram::reconcile {
@@ -156,12 +157,15 @@ ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions&
                                 const FindingVisitor& visitor) {
   ResolutionCounts counts{};
   SendIdTranslator translator{log_index, visitor};
-  const FindingVisitor report_finding = [&](const Finding& finding) {
+  const auto count_finding = [&](const Finding& finding) {
     counts[static_cast<std::size_t>(finding.range.resolution)] += finding.range.count;
     if (finding.range.resolution != Resolution::confirmed) {
       translator.add_finding(finding);
     }
   };
+  RelayResolver relay_resolver{log_index, count_finding};
+  const FindingVisitor report_finding =
+      std::bind_front(&RelayResolver::add_finding, &relay_resolver);
   const Coverage coverage{log_index, options.is_snapshot};
   CommandResolver resolver{log_index, coverage, report_finding};
   for (const PassPlan& plan : plan_passes(log_index, options.max_interval_count)) {
@@ -184,6 +188,7 @@ ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions&
     resolver.add_finding(finding);
   }
   resolver.finish_findings();
+  relay_resolver.flush_findings();
   translator.flush_findings();
   return counts;
 }

@@ -133,6 +133,10 @@ class SegmentIndexer {
       log_index_.input.refused_count += record.count;
     } else if (const auto range = decode_command_range(record)) {
       command_ranges_.push_back(*range);
+    } else if (const auto relayed = decode_relayed_range(record); relayed && !cursors_.empty()) {
+      const PublicKey& gateway_key = cursors_.begin()->second.key.gateway_key;
+      log_index_.relay_segment_indexes[make_leg_key(gateway_key, relayed->source)].insert(
+          segment_index_);
     } else if (decode_settled_commands(record)) {
       log_index_.command_segment_indexes.insert(segment_index_);
     } else if (const auto commands = decode_pending_commands(record)) {

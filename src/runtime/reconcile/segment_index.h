@@ -77,6 +77,17 @@ struct SendIdBounds {
 };
 using SendIdsByClient = std::map<std::uint64_t, SendIdBounds>;
 
+/// A connection as a RelayedRange names it: by gateway, the prefix of its peer's key, and epoch.
+using LegKey = std::tuple<PublicKey, std::uint64_t, Epoch>;
+
+[[nodiscard]] inline LegKey make_leg_key(const ConnectionKey& key) {
+  return {key.gateway_key, get_key_prefix(key.robot_key), key.epoch};
+}
+[[nodiscard]] inline LegKey make_leg_key(const PublicKey& gateway_key,
+                                         const LegPosition& position) {
+  return {gateway_key, position.key_prefix, position.epoch};
+}
+
 struct SegmentIndex {
   std::vector<InputSegment> segments;
   std::map<ConnectionKey, ConnectionIndex> connections;
@@ -86,6 +97,8 @@ struct SegmentIndex {
   /// Commands that were `unknown` to an application, and that its endpoint never transmitted.
   std::vector<std::pair<ConnectionKey, CommandRange>> refused_commands;
   std::map<DirectionKey, SendIdsByClient> client_send_ids;
+  /// For a robot's connection, the gateway's segments with a RelayedRange of it.
+  std::map<LegKey, std::set<std::size_t>> relay_segment_indexes;
   InputSummary input;
 };
 

@@ -5,6 +5,8 @@ namespace {
 
 /// The later reports of a connection wait for a held receipt, and their sender waits for 4 s.
 constexpr Duration kReceiptTimeout = std::chrono::milliseconds{2500};
+/// After kReceiptTimeout, the second leg reports an outcome within this time.
+constexpr Duration kExpiredReceiptRetention = std::chrono::seconds{5};
 
 /// A token is kFirstTakeoverToken, the worker's index and the number of the receipt.
 constexpr unsigned kReceiptNumberBitCount = 54;
@@ -37,6 +39,10 @@ void Forwarder::handle_settlement(const Settlement& settlement) {
   if (settlement.outcome == Outcome::refused) {
     handle_loss({settlement.first_token, settlement.count});
   }
+  record_relayed_ranges(expired_receipts_, settlement);
+  if (settlement.outcome == Outcome::unknown) {
+    record_relayed_ranges(held_receipts_, settlement);
+  }
   const auto [first, last] = find_receipts(settlement.first_token, settlement.count);
   for (auto entry = first; entry != last; ++entry) {
     const api::Receipt receipt = std::exchange(entry->second.receipt, {});
@@ -50,6 +56,42 @@ void Forwarder::handle_settlement(const Settlement& settlement) {
   if (settlement.outcome != Outcome::unknown) {  // Otherwise a LossNotice may follow.
     held_receipts_.erase(first, last);
   }
+}
+
+void Forwarder::record_relayed_ranges(const std::map<SendToken, HeldReceipt>& receipts,
+                                      const Settlement& settlement) {
+  if (!settlement.position) {
+    return;
+  }
+  const auto last = receipts.lower_bound(settlement.first_token + settlement.count);
+  for (auto entry = receipts.lower_bound(settlement.first_token); entry != last;) {
+    const auto& [first_token, first] = *entry;
+    const LocalOutcome local_outcome = first.get_local_outcome();
+    std::uint64_t count = 0;
+    while (entry != last && entry->first == first_token + count &&
+           entry->second.source == first.source && entry->second.epoch == first.epoch &&
+           entry->second.sequence == first.sequence + count &&
+           entry->second.get_local_outcome() == local_outcome) {
+      ++count;
+      ++entry;
+    }
+    if (local_outcome != LocalOutcome::settled) {
+      RelayedRange range{{get_key_prefix(gateway_.get_peer(first.source)->public_key), first.epoch,
+                          first.sequence},
+                         *settlement.position,
+                         local_outcome == LocalOutcome::not_delivered,
+                         count};
+      range.target.first_sequence += first_token - settlement.first_token;
+      gateway_.record_event(first.source, encode_relayed_range(range));
+    }
+  }
+}
+
+Forwarder::LocalOutcome Forwarder::HeldReceipt::get_local_outcome() const {
+  if (!receipt.is_pending()) {
+    return outcome_at_expiry;
+  }
+  return receipt.is_only_copy() ? LocalOutcome::not_delivered : LocalOutcome::unknown;
 }
 
 void Forwarder::handle_loss(const LossNotice& notice) {
@@ -69,8 +111,16 @@ void Forwarder::handle_loss(const LossNotice& notice) {
 
 void Forwarder::expire_receipts(TimePoint now) {
   while (!held_receipts_.empty() && held_receipts_.begin()->second.expiry <= now) {
-    held_receipts_.begin()->second.receipt.mark_unknown();
-    held_receipts_.erase(held_receipts_.begin());
+    auto node = held_receipts_.extract(held_receipts_.begin());
+    if (HeldReceipt& held = node.mapped(); held.receipt.is_pending()) {
+      held.outcome_at_expiry = held.get_local_outcome();
+      std::exchange(held.receipt, {}).mark_unknown();
+      expired_receipts_.insert(expired_receipts_.end(), std::move(node));
+    }
+  }
+  while (!expired_receipts_.empty() &&
+         expired_receipts_.begin()->second.expiry + kExpiredReceiptRetention <= now) {
+    expired_receipts_.erase(expired_receipts_.begin());
   }
 }
 
@@ -116,7 +166,12 @@ const OutcomeReport* Forwarder::handle_feedback(const Event& event) {
   if (report == nullptr || !is_relay_token(report->first_token)) {
     return nullptr;
   }
-  post_settlement({report->first_token, report->count, report->outcome});
+  Settlement settlement{report->first_token, report->count, report->outcome};
+  if (const Peer& peer = *gateway_.get_peer(event.peer);
+      report->outcome != Outcome::refused && peer.role != PeerRole::robot) {
+    settlement.position = {get_key_prefix(peer.public_key), event.epoch, report->first_sequence};
+  }
+  post_settlement(settlement);
   return report->outcome == Outcome::refused ? report : nullptr;
 }
 

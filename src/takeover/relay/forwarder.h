@@ -56,24 +56,35 @@ class Forwarder {
   const OutcomeReport* handle_feedback(const Event& event);
 
  private:
+  /// What the gateway's own applications have done with a relayed datagram.
+  enum class LocalOutcome : std::uint8_t { settled, not_delivered, unknown };
+
   struct HeldReceipt {
+    [[nodiscard]] LocalOutcome get_local_outcome() const;
+
     api::Receipt receipt;
     TimePoint expiry;
     PeerId source{};
     Epoch epoch = 0;
     SequenceNumber sequence = 0;
+    LocalOutcome outcome_at_expiry = LocalOutcome::settled;
   };
 
   [[nodiscard]] auto find_receipts(SendToken first_token, std::uint64_t count) {
     return std::pair{held_receipts_.lower_bound(first_token),
                      held_receipts_.lower_bound(first_token + count)};
   }
+  /// Logs where the operator's log has those of `receipts` that `settlement` concerns.
+  void record_relayed_ranges(const std::map<SendToken, HeldReceipt>& receipts,
+                             const Settlement& settlement);
   void post_settlement(const Settlement& settlement);
 
   api::InternalGateway& gateway_;
   WorkerBus& bus_;
   Host& host_;
   std::map<SendToken, HeldReceipt> held_receipts_;
+  /// The empty receipts of datagrams that were settled as unknown before their Settlement.
+  std::map<SendToken, HeldReceipt> expired_receipts_;
   SendToken next_token_;
 };
 

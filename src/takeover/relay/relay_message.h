@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/command_range.h"
 #include "takeover/control_message.h"
 
 namespace mpdgram::takeover {
@@ -83,6 +84,7 @@ struct Settlement {
   SendToken first_token = 0;
   std::uint64_t count = 0;
   Outcome outcome = Outcome::unknown;
+  std::optional<LegPosition> position;  ///< If they were transmitted to an operator.
 };
 
 /// To the worker that received `count` datagrams: the second leg has probably lost them.
