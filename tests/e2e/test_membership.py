@@ -1,6 +1,7 @@
 """Changes of the gateways, while robots and operators keep running."""
 
 import signal
+import time
 
 import pytest
 
@@ -84,6 +85,24 @@ def test_status_shows_previous_key_until_robot_has_learned_the_new_one(fleet, li
     gateway.command.pop()
     gateway.start()
     link.send_uplink(b"under the new key")
+
+
+def test_status_shows_older_list_until_robot_has_saved_the_new_one(fleet, link):
+    assert link.robot.stop() == 0
+    path = link.robot.state_directory / "learned-gateways"
+    path.unlink()
+    path.mkdir()  # No file can replace it.
+    gateway = link.gateways[0]
+    write_list(fleet, 2, gateway.contact)
+    link.robot.start()
+    link.send_uplink(b"after the restart")
+    wait_for_list(link.robot, version=2)
+    time.sleep(2)
+    wait_for_list(gateway, peers_with_older_list=["r1"])
+
+    path.rmdir()
+    wait_for_list(gateway, peers_with_older_list=[])
+    assert gateway.contact.split("@")[0] in path.read_text()
 
 
 def test_robot_has_one_worker_under_all_keys_of_its_gateway(fleet):

@@ -134,6 +134,19 @@ wire::GatewayListId Membership::get_confirmed_list_id() const {
   return generations_[established_index].list_id;
 }
 
+void Membership::set_saved_list_id(const wire::GatewayListId& list_id) {
+  if (std::exchange(saved_list_id_, list_id) != list_id) {
+    ++revision_;
+  }
+}
+
+wire::GatewayListId Membership::get_durable_list_id() const {
+  const wire::GatewayListId list_id = get_confirmed_list_id();
+  return !saved_list_id_ || is_newer_version(saved_list_id_->version, list_id.version)
+             ? list_id
+             : *saved_list_id_;
+}
+
 MembershipState Membership::get_membership_state(const GatewayAddress& gateway) const {
   const bool is_known =
       std::ranges::count(configured_gateways_, gateway) > 0 || get_directory().has_gateway(gateway);

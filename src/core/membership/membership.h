@@ -74,6 +74,10 @@ class Membership {
   }
   /// Returns the latest list that none of its own gateways can undo by returning with an old file.
   [[nodiscard]] wire::GatewayListId get_confirmed_list_id() const;
+  /// Records the result of get_confirmed_list_id for the latest text that is on the disk.
+  void set_saved_list_id(const wire::GatewayListId& list_id);
+  /// Returns the confirmed list, or the saved one if a restart would return to that.
+  [[nodiscard]] wire::GatewayListId get_durable_list_id() const;
   /// A gateway that only a disputed list names is `retired`.
   [[nodiscard]] MembershipState get_membership_state(const GatewayAddress& gateway) const;
   /// Returns the witnesses, in the order in which to ask them. All usable gateways are among them.
@@ -147,6 +151,7 @@ class Membership {
   std::vector<Proposal> proposals_;  ///< Each is named by an answer, which bounds their number.
   std::vector<wire::GatewayListId> reported_list_ids_;  ///< Disputed lists that an answer names.
   std::vector<Witness> witnesses_;
+  std::optional<wire::GatewayListId> saved_list_id_;  ///< Empty without a state directory.
   std::uint64_t query_revision_ = 0;
   TimePoint decision_time_ = kNever;  ///< The earliest one of `proposals_` in the future.
   std::uint64_t revision_ = 0;

@@ -44,7 +44,7 @@ std::optional<std::vector<KnownGateway>> GatewayLearner::update_gateways(
   }
   applied_revision_ = config_.membership->get_revision();
   list_version_ = config_.membership->get_directory().get_list().version;
-  confirmed_list_id_ = config_.membership->get_confirmed_list_id();
+  confirmed_list_id_ = config_.membership->get_durable_list_id();
   update_witnesses(now);
   exchange_lists(now, current, standby_id);
   std::vector<KnownGateway> table = make_table();

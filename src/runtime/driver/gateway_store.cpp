@@ -146,6 +146,7 @@ GatewayStore::GatewayStore(const RobotConfig& config, const StoreFile& file)
       file_(file.path, file.text.empty() ? membership_->format_text() : file.text,
             [](const std::string& text) { return text; }) {
   report_inherited_revocations(config, *membership_, file.other_revocations);
+  membership_->set_saved_list_id(membership_->get_confirmed_list_id());
 }
 
 void GatewayStore::save_changes() {
@@ -157,6 +158,11 @@ void GatewayStore::save_changes() {
       const std::string previous_text = std::exchange(text, membership_->format_text());
       return text != previous_text;
     });
+    is_save_pending_ = true;
+  }
+  if (is_save_pending_ && file_.is_saved()) {
+    is_save_pending_ = false;
+    membership_->set_saved_list_id(membership_->get_confirmed_list_id());
   }
 }
 

@@ -36,6 +36,7 @@ class GatewayStore {
 
   std::shared_ptr<membership::Membership> membership_;
   std::uint64_t saved_revision_ = 0;
+  bool is_save_pending_ = false;
   log::StateFile<std::string> file_;
 };
 

@@ -25,6 +25,11 @@ void BackgroundFileWriter::request_write() {
   request_condition_.notify_one();
 }
 
+bool BackgroundFileWriter::is_saved() const {
+  const std::scoped_lock lock{mutex_};
+  return !is_write_requested_ && !is_writing_;
+}
+
 std::string BackgroundFileWriter::get_error() const {
   const std::scoped_lock lock{mutex_};
   return error_;
@@ -35,11 +40,13 @@ void BackgroundFileWriter::serve_requests(const std::stop_token& stop_token) {
   std::unique_lock lock{mutex_};
   while (request_condition_.wait(lock, stop_token, [this] { return is_write_requested_; })) {
     is_write_requested_ = false;
+    is_writing_ = true;
     lock.unlock();
     const std::string content = format_content_();
     const auto result = log::replace_file_durably(path_, std::as_bytes(std::span{content}));
     failure_reporter.handle_result(result);
     lock.lock();
+    is_writing_ = false;
     error_ = result ? "" : result.error().message;
     is_write_requested_ |= !result && !stop_token.stop_requested();
     request_condition_.wait_for(lock, stop_token, kMinWriteInterval, [] { return false; });

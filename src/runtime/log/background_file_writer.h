@@ -17,6 +17,8 @@ class BackgroundFileWriter {
   BackgroundFileWriter(std::filesystem::path path, std::function<std::string()> format_content);
 
   void request_write();
+  /// Returns true if a write that began after the latest request has succeeded, or there was none.
+  [[nodiscard]] bool is_saved() const;
   /// Returns why the latest write failed, or an empty string.
   [[nodiscard]] std::string get_error() const;
 
@@ -28,6 +30,7 @@ class BackgroundFileWriter {
   mutable std::mutex mutex_;
   std::condition_variable_any request_condition_;
   bool is_write_requested_ = false;
+  bool is_writing_ = false;
   std::string error_;
   std::jthread thread_;  ///< Last, because it uses the other members.
 };

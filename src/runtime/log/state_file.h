@@ -49,6 +49,7 @@ class StateFile {
     }
   }
 
+  [[nodiscard]] bool is_saved() const { return writer_.is_saved(); }
   /// Returns why the latest write failed, or an empty string.
   [[nodiscard]] std::string get_error() const { return writer_.get_error(); }
 
