@@ -43,7 +43,9 @@ class EndpointAdapter : public Interface {
 
   void process() final {
     driver_->process();
-    close_tracker_.record_process(core_.is_closed());
+    if (core_.is_closed()) {
+      close_tracker_.record_process(get_time());
+    }
   }
 
   std::optional<Datagram> receive() final {

@@ -1,6 +1,7 @@
 """The reserved channel, the ranges of settings, unknown peers and the last events."""
 
 import multiprocessing
+import os
 import select
 import socket
 import threading
@@ -72,6 +73,32 @@ def test_forked_child_that_keeps_its_copies_holds_no_lock_or_port(pair: Loopback
         pair.open_gateway(listen=address)
     finally:
         child.kill()
+
+
+def test_forked_child_keeps_files_with_reused_descriptors(
+        pair: LoopbackPair, tmp_path: Path) -> None:
+    def close_copies() -> None:
+        descriptors = [int(name) for name in os.listdir("/proc/self/fd") if int(name) > 2]
+        with open(tmp_path / "file", "wb") as file:
+            for descriptor in descriptors:
+                os.dup2(file.fileno(), descriptor)
+            pair.close()
+            os._exit(any(os.fstat(descriptor).st_size for descriptor in descriptors))
+
+    child = multiprocessing.get_context("fork").Process(target=close_copies)
+    child.start()
+    assert pair.drive_until(lambda: child.exitcode) == 0
+
+
+def test_is_closed_waits_for_application_that_polls_less_often(pair: LoopbackPair) -> None:
+    pair.robot.poll_event()
+    pair.gateway.abort()
+    pair.robot.start_shutdown()
+    deadline = time.monotonic() + 0.2
+    while not pair.robot.is_closed:
+        pair.robot.process(0.01)
+        assert time.monotonic() < deadline + TIMEOUT_S
+    assert time.monotonic() > deadline
 
 
 def test_is_closed_only_after_the_last_event(pair):

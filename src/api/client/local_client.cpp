@@ -95,7 +95,9 @@ class LocalClient final : public Client {
       attachment_error_ = {"the client is closed", ErrorCode::not_connected};
       detach_from_daemon(ResetReason::closed);
     }
-    close_tracker_.record_process(has_ended());
+    if (has_ended()) {
+      close_tracker_.record_process(get_time());
+    }
     update_descriptor();
   }
 
@@ -155,7 +157,7 @@ class LocalClient final : public Client {
     const bool had_ended = has_ended() && !is_close_unprocessed_;
     close_deadline_ = std::min(close_deadline_, get_time() + kClientCloseTimeout);
     process();
-    close_tracker_.record_poll();  // That call was not the application's.
+    close_tracker_.restart_wait();  // That call was not the application's.
     is_close_unprocessed_ = has_ended() && !had_ended;
     update_descriptor();
   }

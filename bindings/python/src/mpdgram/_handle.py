@@ -31,6 +31,7 @@ class Handle:
         self._is_released = False
         self._is_in_call = False
         self._is_exiting = False
+        self._are_waits_ended = False
         try:
             self._notifier: _Notifier | None = _Notifier()
         except Error:
@@ -86,22 +87,27 @@ class Handle:
         """A forked child lacks the threads that may have held the lock, and must not wake them."""
         self._lock = threading.RLock()
         self._is_inherited = True
-        self._notifier = self._notifier and _Notifier()
+        # Until it waits, the child may close all descriptors and reuse their numbers.
+        self._notifier = None
         if self._is_in_call:  # That call has left the copy of the endpoint half updated.
             self._pointer, self._is_released, self._is_in_call = None, True, False
 
     def wait_until_readable(self, timeout_ms: float | None) -> bool:
-        notifier = self._notifier
+        descriptor, notifier = self.run_call(self._prepare_wait)
         poller = select.poll()
-        poller.register(self.run_call(library.mpdgram_get_descriptor), select.POLLIN)
-        if notifier is not None:
-            poller.register(notifier.descriptor, select.POLLIN)
-        return bool(poller.poll(timeout_ms))
+        poller.register(descriptor, select.POLLIN)
+        poller.register(notifier.descriptor, select.POLLIN)
+        return self._are_waits_ended or bool(poller.poll(timeout_ms))
 
     def end_waits(self) -> None:
         """Make current and later calls of `wait_until_readable` return."""
+        self._are_waits_ended = True
         if notifier := self._notifier:
             os.eventfd_write(notifier.descriptor, 1)  # type: ignore[attr-defined]
+
+    def _prepare_wait(self, pointer: c_void_p) -> tuple[int, _Notifier]:
+        self._notifier = self._notifier or _Notifier()
+        return library.mpdgram_get_descriptor(pointer), self._notifier
 
     def _check_open(self) -> None:
         if self._is_released:

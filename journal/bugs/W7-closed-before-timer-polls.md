@@ -1,0 +1,25 @@
+# is_closed hid the last events from a polling timer
+
+## Found by
+
+A model that tested the clients and connectors.
+
+## Symptom
+
+If one thread called `process` and a timer polled the events, `is_closed` was true before any of 10 outcomes was polled.
+
+## Cause
+
+Two calls of `process` without a poll counted as proof that the application ignores events.
+
+## Fix
+
+If it has ever polled, the calls must be 250 ms apart. Waiting without limit would hang the programs of 0.3.0 that only call `process` while closing.
+
+## Test
+
+`test_is_closed_waits_for_application_that_polls_less_often`.
+
+## Cost
+
+Such programs, and Python's `close`, end 250 ms later.
