@@ -65,6 +65,16 @@ TEST_F(QueueCorrelatorTest, SharingHoldsWhileQueueStandsAndEndsWithIt) {
   EXPECT_FALSE(correlator.check_sharing(now, first));
 }
 
+TEST_F(QueueCorrelatorTest, SharingEndsIfJitterExplainsRemainingDelay) {
+  ASSERT_TRUE(detect_sharing(true));
+  ASSERT_TRUE(correlator.check_sharing(now, first));
+  for (const TimePoint end_time = now + 20s; now < end_time; now += 10ms) {
+    first.add_sample(now, 8ms, {});
+    second->add_sample(now, 8ms, {});
+  }
+  EXPECT_FALSE(correlator.check_sharing(now, first));
+}
+
 TEST_F(QueueCorrelatorTest, IndependentQueuesAreRarelyFlagged) {
   int flagged_count = 0;
   for (int trial = 0; trial < 500; ++trial) {

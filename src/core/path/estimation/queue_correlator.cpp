@@ -22,6 +22,8 @@ constexpr double kMinCorrelation = 0.75;
 constexpr int kMinProductSum = 3 * (kMaxChange / kChangeUnit) * (kMaxChange / kChangeUnit);
 /// Several periods of the sawtooth of a bulk flow.
 constexpr Duration kSharingMemory = 60s;
+/// Heavy jitter explains a shorter mean queue, and now and then correlates by chance.
+constexpr Duration kMinStandingQueueDelay = 15ms;
 /// Bounds the time that statistics take from the packet thread.
 constexpr int kMaxComparisons = 512;
 
@@ -101,8 +103,10 @@ QueueCorrelator::Partners QueueCorrelator::count_partners(TimePoint now,
 bool QueueCorrelator::check_sharing(TimePoint now, QueueSignature& signature) const {
   if (count_partners(now, signature, 1).count > 0) {
     signature.sharing_expiry_ = now + kSharingMemory;
+    return true;
   }
-  return now < signature.sharing_expiry_ && signature.has_cross_traffic(now);
+  return now < signature.sharing_expiry_ && signature.mean_delay_ > kMinStandingQueueDelay &&
+         signature.has_cross_traffic(now);
 }
 
 }  // namespace mpdgram::estimation
