@@ -68,11 +68,9 @@ def test_outage_of_400_ms_is_in_the_logs_of_both_ends(fleet):
                 and event["detail"] != "up"} == {"robot", "gateway"}
 
     emulator.send_signal(signal.SIGUSR1)
-    for _ in range(200):  # Each end detects an outage by the packets that it sends.
+    for _ in range(200):  # An outage without traffic has no effect to log.
         client.send_datagram(b"video", address)
-        for _, reply_address in iter(server.receive_datagram, None):
-            server.send_datagram(b"command", reply_address)
-        client.receive_payloads()
+        server.receive_payloads()
         time.sleep(0.005)
 
     wait_until(is_outage_logged_by_both, "both ends have logged the outage of lte-a")
