@@ -382,23 +382,33 @@ TEST_P(EgressTrackerTest, DatagramsForGroupWhoseMembersAllReadAreDelivered) {
 
 TEST_P(EgressTrackerTest, HungMemberDoesNotStopDatagramsForOthers) {
   io::UdpSocket application = open_member();
-  const io::UdpSocket hung = open_member();
+  io::UdpSocket hung = open_member();
   lifetime = kDefaultLifetime;
   while (robots.size() < 32) {
     write_datagram(add_robot());
   }
   count_delivered(application);
-  read_count = 0;
-  for (Robot& robot : robots) {
-    write_datagram(robot);
+  const std::size_t healthy_flow_count = std::exchange(read_count, 0);
+  ASSERT_GT(healthy_flow_count, 0U);
+
+  // Without udp_diag, the trials of all flows can take several rounds.
+  std::size_t complete_round_count = 0;
+  for (int round = 0; round < 200 && complete_round_count < 10; ++round) {
+    for (Robot& robot : robots) {
+      write_datagram(robot);
+    }
+    const std::size_t count = application.receive(storage).size();
+    read_count += count;
+    complete_round_count += count >= healthy_flow_count ? 1 : 0;
+    std::this_thread::sleep_for(50ms);
+    run_trackers();
   }
-  read_count += application.receive(storage).size();
-  if (GetParam() == open_socket_inspector && open_sock_diag_inspector()) {
-    EXPECT_GT(read_count, 0U);
-  } else {
-    expect_known_issue("A hung SO_REUSEPORT member stops the others without udp_diag",
-                       read_count > 0, "the healthy member got nothing");
-  }
+  EXPECT_EQ(complete_round_count, 10);
+  const std::size_t delivered_count = count_delivered(application);
+  EXPECT_GE(delivered_count, healthy_flow_count);
+  EXPECT_LE(delivered_count, read_count);
+  EXPECT_LE(hung.receive(storage).size() + hung.get_receive_drop_count(),
+            8 * (robots.size() - healthy_flow_count));
 }
 
 TEST_P(EgressTrackerTest, LateReadDuringPauseOfDaemonIsNotDelivered) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "daemon/channels/channel_counters.h"
 #include "daemon/channels/consumer_share.h"
@@ -12,6 +13,14 @@
 namespace mpdgram::daemon {
 
 class ObservedSocket;
+
+/// What StalledMemberFilter has learned about one flow.
+struct MemberTrial {
+  std::vector<std::uint64_t> avoided_cookies;  ///< In ascending order.
+  std::uint64_t reached_cookie = 0;
+  TimePoint retry_time = kDistantPast;
+  Duration retry_interval{};
+};
 
 /// The datagrams from one of the daemon's sockets to one destination.
 struct EgressFlow {
@@ -34,6 +43,7 @@ struct EgressFlow {
   std::optional<std::size_t> lookup_queue_size;
   std::uint64_t lookup_backlog_version = 0;
   TimePoint error_time = kDistantPast;
+  MemberTrial member_trial;  ///< Of `socket`.
 };
 
 /// `source` is the address to which the daemon's socket is bound.
@@ -54,6 +64,7 @@ struct SentDatagram {
   Epoch epoch = 0;
   SequenceNumber sequence = 0;
   bool is_lookup_omitted = false;
+  bool avoids_stalled_members = false;
   TimePoint entry_time;          ///< SocketChecks::get_entry_time after the send.
   std::uint64_t end_offset = 0;  ///< In its ConsumerQueue.
   /// Like `end_offset`, in the sum of the queue's observed decreases, which assumes no arrival.

@@ -141,6 +141,7 @@ bool EgressTracker::look_up_socket(TimePoint now, EgressFlow& flow, Duration max
   } else {
     receiver_change_time_ = flow.socket ? now : receiver_change_time_;
     flow.socket = socket;
+    flow.member_trial = {};
     flow.share = std::make_unique<ConsumerShare>(backlogs_->find_or_create_backlog(sample->cookie));
   }
   return true;

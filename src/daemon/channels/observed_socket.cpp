@@ -68,6 +68,19 @@ void ObservedSocket::take_sample(TimePoint now, std::optional<TimePoint> min_lis
   collect_reads();
 }
 
+void ObservedSocket::add_arrival(TimePoint now, SentDatagram datagram) {
+  if (datagram.avoids_stalled_members) {
+    // The sum of the group never drains, so only ReceiverGroup can prove the read.
+    release_share(now, datagram);
+    datagram.read_time = now;
+    unproven_.push_back(std::move(datagram));
+    return;
+  }
+  datagram.end_offset = queue_.get_write_offset();
+  datagram.drain_offset = drained_size_ + queue_.get_sample().queue_size;
+  unread_.push_back(std::move(datagram));
+}
+
 /// Sorts the datagrams that the latest sample includes by whether the socket may have dropped them.
 void ObservedSocket::collect_arrivals(TimePoint now, TimePoint sample_time) {
   const Duration delay = loopback_.measure_delay(sample_time);
@@ -76,9 +89,7 @@ void ObservedSocket::collect_arrivals(TimePoint now, TimePoint sample_time) {
     if (!is_closed_ && (drop_time_ < datagram.send_time ||
                         firewall_.excludes_overflow(destination_.family, datagram.send_time,
                                                     datagram.send_time + delay))) {
-      datagram.end_offset = queue_.get_write_offset();
-      datagram.drain_offset = drained_size_ + queue_.get_sample().queue_size;
-      unread_.push_back(std::move(datagram));
+      add_arrival(now, std::move(datagram));
       continue;
     }
     release_share(now, datagram);
@@ -95,11 +106,39 @@ void ObservedSocket::refresh_sample(TimePoint now, Duration max_age, const SendS
   }
 }
 
+bool ObservedSocket::select_route(TimePoint now, const EgressFlow& flow, Duration min_timeout) {
+  route_ = Route::unknown;
+  if (!queue_.get_sample().max_queue_size && !group_->has_member(queue_.get_sample().cookie) &&
+      loopback_.measure_delay(now) == 0s) {
+    // The sample is the sum of a group, in which the reads of one member can hide another's stall.
+    const Duration timeout = std::max(min_timeout, queue_.get_stall_timeout()) *
+                             (queue_.is_stalled(min_timeout) ? 1 : 2);
+    route_ =
+        member_filter_.find_route(now, flow, group_->list_stalled_members(flow.source, timeout));
+  }
+  return route_ == Route::on_trial || route_ == Route::avoids_members;
+}
+
+bool ObservedSocket::finish_trial(TimePoint now, EgressFlow& flow) {
+  using TrialResult = StalledMemberFilter::TrialResult;
+  if (route_ != Route::on_trial) {
+    return true;
+  }
+  const TrialResult result = member_filter_.finish_trial(now, flow);
+  route_ = result == TrialResult::avoided ? Route::avoids_members : Route::reaches_member;
+  return result != TrialResult::dropped;
+}
+
 std::optional<ChannelDropReason> ObservedSocket::check_send(TimePoint now, EgressFlow& flow,
                                                             const SendSize& size,
                                                             Duration lifetime) {
-  const Duration min_timeout = std::max(lifetime * 2 / 3, 2 * inspector_.get_sample_interval());
-  if (const auto reason = flow.share->check_send(now, queue_, min_timeout)) {
+  const Duration min_timeout = get_min_stall_timeout(lifetime);
+  const bool passes_stall = select_route(now, flow, min_timeout);
+  if (route_ == Route::reaches_member) {
+    return ChannelDropReason::application_stalled;
+  }
+  if (const auto reason =
+          passes_stall ? std::nullopt : flow.share->check_send(now, queue_, min_timeout)) {
     return reason;
   }
   return queue_.reserve_capacity(size) ? std::nullopt
@@ -109,6 +148,10 @@ std::optional<ChannelDropReason> ObservedSocket::check_send(TimePoint now, Egres
 std::optional<ChannelDropReason> ObservedSocket::check_notice(TimePoint now, EgressFlow& flow,
                                                               const SendSize& size,
                                                               bool is_urgent) {
+  if (select_route(now, flow, get_min_stall_timeout(kDefaultLifetime)) &&
+      queue_.reserve_capacity(size)) {
+    return std::nullopt;
+  }
   if (queue_.may_be_full() ||
       (is_urgent ? !queue_.reserve_capacity(size) : queue_.is_nearly_full())) {
     return ChannelDropReason::application_overflow;
@@ -157,6 +200,9 @@ void ObservedSocket::prepare_send(TimePoint now, const EgressFlow& flow) {
 void ObservedSocket::handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
                                  std::span<const Delivery> deliveries) {
   const ArrivalEvidence evidence = collect_evidence(send_time, flow);
+  if (evidence.kind >= ArrivalEvidence::Kind::predicted) {
+    finish_trial(send_time, flow);
+  }
   const bool is_lookup_omitted = flow.is_lookup_omitted && !is_send_checked_;
   queue_.handle_send(size, evidence.kind >= ArrivalEvidence::Kind::predicted &&
                                !is_lookup_omitted && !may_share_address(flow.source));
@@ -165,7 +211,8 @@ void ObservedSocket::handle_send(TimePoint send_time, EgressFlow& flow, const Se
   for (const Delivery& delivery : deliveries) {
     flow.share->add_datagram(delivery.payload.size());
     unsampled_.push_back({delivery.receipt, &flow, send_time, delivery.payload.size(), evidence,
-                          delivery.epoch, delivery.sequence, is_lookup_omitted, entry_time});
+                          delivery.epoch, delivery.sequence, is_lookup_omitted,
+                          route_ == Route::avoids_members, entry_time});
   }
 }
 

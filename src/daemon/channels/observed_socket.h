@@ -7,6 +7,7 @@
 #include "daemon/channels/egress_flow.h"
 #include "daemon/channels/loopback_probe.h"
 #include "daemon/channels/receiver_registry.h"
+#include "daemon/channels/stalled_member_filter.h"
 
 namespace mpdgram::daemon {
 
@@ -59,6 +60,8 @@ class ObservedSocket {
   /// Directly follows that call if it succeeded. Settles `deliveries` later.
   void handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
                    std::span<const Delivery> deliveries);
+  /// Directly follows the send of a notice. Returns false if a stalled member has dropped it.
+  bool finish_trial(TimePoint now, EgressFlow& flow);
   void finish_send() { queue_.release_capacity(); }
   /// Settles the datagrams that the latest sample decides. Returns true if further samples are due.
   [[nodiscard]] bool settle_datagrams(TimePoint now);
@@ -74,6 +77,13 @@ class ObservedSocket {
   [[nodiscard]] std::uint64_t get_backlog_version() const { return queue_.get_backlog_version(); }
 
  private:
+  using Route = StalledMemberFilter::Route;
+
+  /// Sets `route_` for the next send. Returns true if that may pass the stalled members of a group.
+  [[nodiscard]] bool select_route(TimePoint now, const EgressFlow& flow, Duration min_timeout);
+  [[nodiscard]] Duration get_min_stall_timeout(Duration lifetime) const {
+    return std::max(lifetime * 2 / 3, 2 * inspector_.get_sample_interval());
+  }
   /// Returns true if the socket may overflow, and the gap notices of `flow` must then name the
   /// datagrams that it dropped.
   [[nodiscard]] bool must_locate_overflow(const EgressFlow& flow) const {
@@ -98,6 +108,7 @@ class ObservedSocket {
                                                            std::optional<std::size_t> queue_size);
   [[nodiscard]] ArrivalEvidence collect_evidence(TimePoint send_time, EgressFlow& flow);
   void release_share(TimePoint now, const SentDatagram& datagram) const;
+  void add_arrival(TimePoint now, SentDatagram datagram);
   void collect_arrivals(TimePoint now, TimePoint sample_time);
   void collect_reads();
   [[nodiscard]] Proof prove_receiver(const SentDatagram& datagram) const;
@@ -116,6 +127,8 @@ class ObservedSocket {
   ConsumerQueue queue_;
   std::shared_ptr<const ReceiverGroup> group_;
   SocketChecks checks_;
+  StalledMemberFilter member_filter_{inspector_};
+  Route route_ = Route::unknown;
   bool is_closed_ = false;
   bool may_have_received_ = false;  ///< In any sample.
   bool is_send_checked_ = false;

@@ -21,7 +21,9 @@ void ReceiverGroup::Member::update_queue(TimePoint now, TimePoint end_time,
   entries.push_back({now, read_offset + queue_size});
   while (!entries.empty() && entries.front().end_offset <= read_offset) {
     drain_time = entries.pop_front().time;
+    wait_time = kNever;
   }
+  wait_time = entries.empty() ? kNever : std::min(wait_time, entries.front().time);
   while (!entries.empty() && now > entries.front().time + kMaxStallTimeout) {
     entries.pop_front();
   }
@@ -59,6 +61,27 @@ void ReceiverGroup::handle_closure(TimePoint now, std::uint64_t cookie) {
     entry->second.loss_time = now;
     entry->second.is_closed = true;
   }
+}
+
+std::vector<std::uint64_t> ReceiverGroup::list_stalled_members(const SocketAddress& source,
+                                                               Duration timeout) const {
+  std::vector<std::uint64_t> cookies;
+  bool has_other_member = false;
+  for (const SocketAddress& remote : {SocketAddress{}, source}) {
+    for (auto [entry, end] = index_.equal_range(remote); entry != end; ++entry) {
+      const Member& member = members_.at(entry->second);
+      if (member.listed_time != update_time_) {
+        continue;
+      }
+      if (member.wait_time <= update_time_ - timeout) {
+        cookies.push_back(entry->second);
+      } else {
+        has_other_member = true;
+      }
+    }
+  }
+  std::ranges::sort(cookies);
+  return has_other_member ? cookies : std::vector<std::uint64_t>{};
 }
 
 Proof ReceiverGroup::prove_drained(const Member& member, TimePoint send_time) const {

@@ -24,6 +24,11 @@ class ReceiverGroup {
   [[nodiscard]] Proof prove_others_drained(std::uint64_t cookie, const SocketAddress& source,
                                            TimePoint send_time) const;
 
+  /// Returns the sorted cookies of the members for `source` that have left a datagram unread for
+  /// `timeout`, or none if all have.
+  [[nodiscard]] std::vector<std::uint64_t> list_stalled_members(const SocketAddress& source,
+                                                                Duration timeout) const;
+
   [[nodiscard]] bool has_member(std::uint64_t cookie) const { return members_.contains(cookie); }
   /// Returns true if the latest listing showed the socket of `sample` with that size of its queue.
   [[nodiscard]] bool has_queue_size(const SocketSample& sample) const {
@@ -51,6 +56,7 @@ class ReceiverGroup {
     std::uint64_t read_offset = 0;  ///< The sum of the decreases of its queue.
     RingQueue<ConsumerBacklog::Entry> entries;
     TimePoint drain_time = kDistantPast;  ///< What it had queued at this time has been read.
+    TimePoint wait_time = kNever;         ///< When its oldest unread datagram was first listed.
     // Each of these is the time of the latest update that showed the state.
     TimePoint listed_time = kDistantPast;
     TimePoint change_time = kDistantPast;  ///< The size of its queue had changed.

@@ -221,7 +221,8 @@ bool UdpEgress::write_first_notice() {
     return is_urgent && reason == ChannelDropReason::port_unreachable;
   }
   notice_limiter_.take_token(now, kNoticeLimit);
-  const bool is_sent = send_notice(notices_.get_first_notice());
+  const bool is_sent =
+      send_notice(notices_.get_first_notice()) && EgressTracker::handle_notice_send(now, *flow_);
   EgressTracker::finish_send(*flow_);
   return is_sent;
 }
