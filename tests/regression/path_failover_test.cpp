@@ -82,6 +82,61 @@ TEST(PathFailoverTest, VideoDoesNotFollowShortLifetimeOntoNarrowStandby) {
             0.9);
 }
 
+TEST(PathFailoverTest, SparseTrafficSurvivesOneWayPathDeath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 100
+    traffic = [{rate_pps = 10}]
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3}, {name = "b", delay_ms = 20, jitter_ms = 3}]
+    event = [{at_s = 3, spread_s = 1, path = "a", direction = "up", state = "blackhole"}])"});
+  EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
+TEST(PathFailoverTest, IrregularSparseTrafficSurvivesDeathOfDistantPath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 100
+    traffic = [{rate_pps = 1.13}, {name = "alarm", rate_pps = 0.87}]
+    path = [{name = "a", delay_ms = 40}, {name = "b", delay_ms = 45}]
+    event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}])"});
+  EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
+TEST(PathFailoverTest, IrregularHighPriorityTrafficSurvivesPathDeath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 100
+    traffic = [{priority = "high", rate_pps = 1.13}, {priority = "high", rate_pps = 0.87}]
+    path = [{name = "a", delay_ms = 15}, {name = "b", delay_ms = 35}]
+    event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}])"});
+  EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
+TEST(PathFailoverTest, RareBatchesSurvivePathDeath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 40
+    traffic = [{rate_pps = 20, burst = 10}]
+    path = [{name = "a", delay_ms = 15}, {name = "b", delay_ms = 35}]
+    event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}])"});
+  EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
+TEST(PathFailoverTest, StandbyTakesOverInTimeWithHeavyJitter) {
+  const double ratio =
+      compute_mean({kMixedTraffic, R"(
+    duration_s = 4.6
+    robots = 40
+    path = [{name = "a", delay_ms = 15, jitter_ms = 30, rate_mbps = 10},
+            {name = "b", delay_ms = 15, jitter_ms = 30, rate_mbps = 10}]
+    event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"},
+             {at_s = 0, path = "b", action = "set_priority", value = 1}])"},
+                   4, [](const Report& report) {
+                     return report.get_number("/events/0/first_500ms_on_time_ratio");
+                   });
+  EXPECT_GE(ratio, kPromisedRatio);
+}
+
 TEST(PathFailoverTest, CommandsSurvivePathDeathWithHeavyJitter) {
   const Report report = simulate_parts({R"(
     duration_s = 4.6

@@ -31,12 +31,31 @@ constexpr Duration kMinAcknowledgementDelay = 7ms;
 /// keepalive.
 constexpr Duration kMaxAwaitedDelay = 250ms;
 
+/// Returns how long after a frame's offer its confirmation on `path` should arrive.
+Duration compute_frame_offset(const path::Path& path, const ConfirmationPlanner::Timing& timing) {
+  // Evidence ages if it arrives before its frame, and is of no use after a frame that cannot wait.
+  const Duration margin = path.get_liveness().get_rtt_margin() + 1ms;
+  if (timing.max_hold_time <= 0s) {
+    return -margin;
+  }
+  Duration lag = scale_duration(margin, kAwaitedLag);
+  if (timing.is_light) {
+    const Duration reverse_delay = path.get_liveness().get_smoothed_rtt() / 2;
+    lag = std::max(lag, std::min(reverse_delay, timing.max_hold_time - 2 * margin));
+  }
+  return std::min(lag, timing.max_hold_time - scale_duration(margin, kPlannedMarginShare));
+}
+
 }  // namespace
 
 bool ConfirmationPlanner::handle_feedback(const path::Path& path) {
   return std::erase_if(pending_, [&](const Confirmation& confirmation) {
-           return confirmation.slot == path.slot &&
-                  confirmation.request_time <= path.sender.get_acknowledged_send_time();
+           if (confirmation.slot != path.slot ||
+               confirmation.request_time > path.sender.get_acknowledged_send_time()) {
+             return false;
+           }
+           proven_time_ = confirmation.get_arrival_time();
+           return true;
          }) > 0;
 }
 
@@ -83,10 +102,8 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const PathEstimates& estimat
   plan_time_ = latest_time_ + timing.interval / 2 - std::min(max_rtt, kDefaultLifetime);
 }
 
-ConfirmationPlanner::Confirmation ConfirmationPlanner::request_confirmation(
-    TimePoint now, const path::Path& path) {
+void ConfirmationPlanner::request_confirmation(TimePoint now, const path::Path& path) {
   add_confirmation(now, path, now + path.get_liveness().predict_rtt(), true);
-  return pending_.back();
 }
 
 void ConfirmationPlanner::plan_alternative_probes(TimePoint now, const PathEstimates& estimates) {
@@ -156,8 +173,27 @@ path::Path* ConfirmationPlanner::poll_probe(TimePoint now) {
   return nullptr;
 }
 
+void ConfirmationPlanner::plan_frame_probe(TimePoint now, const path::Path& path,
+                                           const Timing& timing) {
+  const Duration offset = compute_frame_offset(path, timing);
+  const TimePoint earliest = now + path.get_liveness().predict_rtt() - offset;
+  const Duration half_period = frames_.get_period() / 2;
+  if (probed_frame_time_ >= std::max(earliest, now) + half_period) {
+    return;
+  }
+  if (const auto frame_time = frames_.predict_frame(
+          std::max(earliest, std::max(probed_frame_time_, now) + half_period))) {
+    probed_frame_time_ = *frame_time;
+    add_confirmation(now, path, *frame_time + offset, true);
+  }
+}
+
 Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const path::Path& path,
                                                    const Timing& timing, Duration max_delay) {
+  if (timing.is_light && timing.max_hold_time > 0s) {
+    // The answer to the next frame's probe acknowledges the packet.
+    return probed_frame_time_ > now ? kMaxAwaitedDelay : kMinAcknowledgementDelay;
+  }
   const TimePoint immediate_time = now + path.get_liveness().predict_rtt();
   const bool is_awaited = timing.max_hold_time > 0s && is_periodic(now);
   max_delay = is_awaited ? kMaxAwaitedDelay : max_delay;
@@ -174,13 +210,7 @@ Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const path::Pa
 
 TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const path::Path& path,
                                            const Timing& timing) const {
-  // Evidence ages if it arrives before its frame, and is of no use after a frame that cannot wait.
-  const Duration margin = path.get_liveness().get_rtt_margin() + 1ms;
-  const Duration offset =
-      timing.max_hold_time > 0s
-          ? std::min(scale_duration(margin, kAwaitedLag),
-                     timing.max_hold_time - scale_duration(margin, kPlannedMarginShare))
-          : -margin;
+  const Duration offset = compute_frame_offset(path, timing);
   const TimePoint regular_time = latest_time_ + timing.interval;
   const auto frame_time = frames_.predict_frame(std::max(earliest, regular_time - 1ms) - offset);
   if (!frame_time) {
@@ -205,6 +235,13 @@ void ConfirmationPlanner::add_confirmation(TimePoint now, const path::Path& path
   if (needs_probe) {
     probes_.push_back({.slot = path.slot, .send_time = probe_time});
   }
+}
+
+bool ConfirmationPlanner::has_planned_proof(const ProofWait& wait, Slots slots) const {
+  return std::ranges::any_of(pending_, [&](const Confirmation& confirmation) {
+    return slots[confirmation.slot] && confirmation.expected_time <= wait.latest_end &&
+           confirmation.get_arrival_time() >= wait.min_arrival_time;
+  });
 }
 
 std::optional<ConfirmationPlanner::Confirmation> ConfirmationPlanner::find_confirmation(
