@@ -1,3 +1,5 @@
+#include <random>
+
 #include "base/logged_send_id.h"
 #include "reconcile/reconciler_fixture.h"
 
@@ -59,7 +61,7 @@ TEST_F(SendIdTranslatorTest, ComparesAllTakeoversOfOperator) {
   EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+8 0", "8+2 none", "0+2 none", "2+8 10"));
 }
 
-TEST(DaemonSendIdTest, AlternatingClientsCostThreeBytesPerDatagram) {
+TEST(DaemonSendIdTest, AlternatingClientsCostHalfABytePerDatagram) {
   LogBatch batch{.opened = {kOpened}};
   for (std::uint64_t index = 0; index < 1000; ++index) {
     batch.ranges.push_back(make_sent_range({index % 5, 1'000'000 + index / 5}, index, index + 1));
@@ -73,7 +75,28 @@ TEST(DaemonSendIdTest, AlternatingClientsCostThreeBytesPerDatagram) {
   log::Commit commit;
   ASSERT_TRUE(log::CommitDecoder{log::kFormatVersion}.decode_commit(payload, commit));
   EXPECT_EQ(commit.batch.ranges, batch.ranges);
-  EXPECT_LT(payload.size(), 3200);
+  EXPECT_LT(payload.size(), 700);
+}
+
+TEST(DaemonSendIdTest, RandomRangesAreDecodedUnchanged) {
+  std::mt19937_64 random{1};
+  LogBatch batch{.opened = {kOpened, log::make_opened_record(2)}};
+  std::array<std::uint64_t, 19> next_ids{};
+  for (SequenceNumber sequence = 0; sequence < 50'000;) {
+    const std::uint64_t client = random() % next_ids.size();
+    next_ids[client] += random() % 16 == 0 ? random() % 2000 : 0;
+    sequence += random() % 16 == 0 ? 1 : 0;
+    const std::uint64_t count = 1 + random() % 8;
+    batch.ranges.push_back(make_sent_range({client, next_ids[client]}, sequence, sequence + count));
+    batch.ranges.back().connection_id = batch.opened[random() % 16 == 0 ? 1 : 0].connection_id;
+    sequence += count;
+    next_ids[client] += count;
+  }
+  log::CommitEncoder encoder;
+  log::Commit commit;
+  ASSERT_TRUE(log::CommitDecoder{log::kFormatVersion}.decode_commit(
+      encoder.encode_commit({}, batch), commit));
+  EXPECT_TRUE(commit.batch.ranges == batch.ranges);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/logged_send_id.h"
 #include "runtime/log/varint.h"
@@ -22,10 +23,14 @@ constexpr unsigned kIsRepeated = 0x40;
 // The forms of a DaemonSendId that is not implied.
 constexpr unsigned kNamesClient = 0x40;
 constexpr unsigned kContinuesCounter = 0x80;
+/// Stands for several `sent` records. It has the index of a counter for each datagram, in 4 bits.
+constexpr unsigned kListsCounters = kNamesClient | kContinuesCounter;
 
 constexpr std::size_t kCounterCount = 16;
 /// With the index of its counter, such a distance fits into two bytes.
 constexpr std::uint64_t kCounterDistanceLimit = 1024;
+/// A longer range is shorter as a record of its own than in a list of counters.
+constexpr std::uint64_t kMaxListedRangeSize = 6;
 
 /// A time in milliseconds has 42 bits, which last until the year 2109.
 constexpr std::uint64_t kTimeMask = (std::uint64_t{1} << 42U) - 1;
@@ -37,6 +42,16 @@ struct Context {
   SendId next_send_id = 0;
   /// The end of each client's latest range, by the client's number modulo kCounterCount.
   std::array<std::uint64_t, kCounterCount> counters{};
+
+  /// Returns the index of the counter that `record` continues exactly, if it is a `sent` record.
+  [[nodiscard]] std::optional<std::uint8_t> find_counter(const RangeRecord& record) const {
+    const auto id = decode_logged_send_id(record.first_send_id);
+    if (record.kind != RangeKind::sent || !id ||
+        counters[id->client % kCounterCount] != std::uint64_t{record.first_send_id}) {
+      return std::nullopt;
+    }
+    return static_cast<std::uint8_t>(id->client % kCounterCount);
+  }
 
   void advance_counter(const RangeRecord& record) {
     if (const auto id = decode_logged_send_id(record.first_send_id)) {
@@ -59,6 +74,33 @@ class RecordWriter {
     write_bytes(record.robot_key.bytes);
     write_bytes(record.gateway_key.bytes);
     write_text(record.peer_name);
+  }
+
+  /// Writes the first of `records`, and any that can share its tag. Returns their number.
+  std::size_t write_ranges(std::uint64_t connection_number, std::span<const RangeRecord> records) {
+    std::vector<std::uint8_t> counter_indexes;
+    std::size_t listed_count = 0;
+    const RangeRecord& first = records.front();
+    for (const RangeRecord& record : records) {
+      const auto index = context_.find_counter(record);
+      if (!index || record.count == 0 || record.count > kMaxListedRangeSize ||
+          record.connection_id != first.connection_id ||
+          record.first_sequence != first.first_sequence + counter_indexes.size()) {
+        break;
+      }
+      if (!counter_indexes.empty() && counter_indexes.back() == index) {
+        break;  // The reader would merge the two records.
+      }
+      counter_indexes.insert(counter_indexes.end(), record.count, *index);
+      context_.advance_counter(record);
+      ++listed_count;
+    }
+    if (listed_count == 0) {
+      write_range(connection_number, first);
+      return 1;
+    }
+    write_counter_list(connection_number, first.first_sequence, counter_indexes);
+    return listed_count;
   }
 
   void write_range(std::uint64_t connection_number, const RangeRecord& record) {
@@ -114,6 +156,18 @@ class RecordWriter {
     }
   }
 
+  void write_counter_list(std::uint64_t connection_number, SequenceNumber first_sequence,
+                          std::span<const std::uint8_t> indexes) {
+    start_record(static_cast<unsigned>(RangeKind::sent) | kListsCounters, connection_number);
+    append_varint(output_, indexes.size());
+    write_field(kImpliesSequence, first_sequence, context_.next_sequence);
+    context_.next_sequence = first_sequence + indexes.size();
+    for (std::size_t offset = 0; offset < indexes.size(); offset += 2) {
+      const std::size_t next_index = offset + 1 < indexes.size() ? indexes[offset + 1] : 0;
+      output_.push_back(static_cast<std::byte>(indexes[offset] + next_index * kCounterCount));
+    }
+  }
+
   void write_send_id(SendId logged_id) {
     const auto id = decode_logged_send_id(logged_id);
     if (!id || logged_id == context_.next_send_id) {
@@ -163,6 +217,28 @@ class RecordReader {
     std::ranges::copy(input_.read_bytes(kKeySize), record.gateway_key.bytes.begin());
     record.peer_name = read_text();
     return record;
+  }
+
+  void read_ranges(ConnectionId connection_id, RangeKind kind, std::vector<RangeRecord>& records) {
+    if (kind != RangeKind::sent || (tag_ & kListsCounters) != kListsCounters) {
+      records.push_back(read_range(connection_id, kind));
+      return;
+    }
+    const std::uint64_t count = read_varint(input_);
+    const SequenceNumber first_sequence = accept_range(
+        read_field(kImpliesSequence, context_.next_sequence), count, context_.next_sequence);
+    std::size_t indexes = 0;
+    std::size_t previous_index = kCounterCount;
+    for (std::uint64_t offset = 0; offset < count && is_valid(); ++offset) {
+      indexes = offset % 2 == 0 ? input_.read_integer<std::uint8_t>() : indexes / kCounterCount;
+      const std::size_t index = indexes % kCounterCount;
+      const std::uint64_t logged_id = context_.counters[index]++;
+      is_valid_ &= decode_logged_send_id(logged_id).has_value();
+      if (std::exchange(previous_index, index) != index) {
+        records.push_back({connection_id, kind, {}, first_sequence + offset, logged_id});
+      }
+      ++records.back().count;
+    }
   }
 
   RangeRecord read_range(ConnectionId connection_id, RangeKind kind) {
@@ -258,10 +334,12 @@ std::span<const std::byte> CommitEncoder::encode_commit(WallTime time, const Log
     number = record.is_repeated && number != 0 ? number : ++opened_count_;
     writer.write_opened(number, record);
   }
-  for (const auto& record : batch.ranges) {
-    if (record.count > 0) {
-      writer.write_range(get_connection_number(record.connection_id), record);
-    }
+  for (std::span records{batch.ranges}; !records.empty();) {
+    const RangeRecord& first = records.front();
+    records = records.subspan(
+        first.count == 0
+            ? 1
+            : writer.write_ranges(get_connection_number(first.connection_id), records));
   }
   for (const auto& record : batch.closed) {
     writer.write_closed(get_connection_number(record.connection_id), record);
@@ -298,7 +376,7 @@ bool CommitDecoder::decode_commit(std::span<const std::byte> payload, Commit& co
     has_lost_connection_ |= type != kOpenedType && reader.get_connection_number() != 0 &&
                             entry == connection_ids_.end();
     if (type < kOpenedType) {
-      batch.ranges.push_back(reader.read_range(connection_id, static_cast<RangeKind>(type)));
+      reader.read_ranges(connection_id, static_cast<RangeKind>(type), batch.ranges);
     } else if (type == kOpenedType) {
       batch.opened.push_back(reader.read_opened());
       batch.opened.back().is_repeated |= may_repeat;
