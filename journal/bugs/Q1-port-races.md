@@ -23,7 +23,7 @@ probe only what they have reserved. The fixtures report the error's message.
 
 ## Test
 
-`PortReservationTest.PortsAreDistinctAndNotEphemeral`.
+`PortReservationTest.PortsAreDistinctAndNotEphemeral`. The benchmark has [its own](Q4-benchmark-port-race.md).
 
 ## Cost
 

@@ -31,6 +31,32 @@ an offered rate above the published one did not help (330, 21). So the drop of a
 Still open: the frame that causes the first drop can arrive in part. Always holding would lose frames that need both legs at once,
 and would change sequence numbers on a free link.
 
+Five more variants were simulated later, with seeds 1 to 4. None was kept: only one removes many partial frames, 104, and it loses 78 whole ones.
+
+| Robot's and operator's Mbit/s | 2.8, 1.5 | 2.8, 2 | 2.8, 2.4 | 2.8, 3 |
+| --- | --- | --- | --- | --- |
+| Unchanged | 464, 26 | 653, 52 | 841, 85 | 1,076, 18 |
+| Only `high` displaces a waiting rest | 464, 26 | 653, 52 | 834, 84 | 1,074, 18 |
+| Holding lasts 2 s after the drop of a rest | 466, 9 | 650, 17 | 807, 38 | 1,033, 13 |
+| A refusal from the leg's queue also starts the holding | 464, 26 | 655, 51 | 833, 75 | 1,075, 18 |
+| A held frame is sent as `high` | 462, 29 | 659, 51 | 826, 83 | 1,061, 27 |
+| The last two together | 462, 29 | 660, 55 | 824, 72 | 1,061, 27 |
+
+The first variant targets the case of the unit test, and removes one partial frame in these simulations.
+
+### Why some frames must arrive in part
+
+When the interrupting datagram arrives, the gateway knows neither the size of the frame's rest nor the link's coming capacity. Take two runs that are equal until then:
+in one the rest fits only if the head leaves at once, and in the other it does not fit. The gateway must do the same in both.
+
+| It | Then |
+| --- | --- |
+| Forwards the head for delivery | The second run has a partial frame |
+| Holds or drops the head | The first run loses a frame that fits |
+| Forwards it, and the operator holds it until the rest arrives | The interrupting datagram, which has a higher priority, waits for the video or takes the head's number, also on a free link |
+
+The last choice delivers no additional frame: it turns a head and a gap into a longer gap. An application must handle a head and a gap anyway, because one lost packet causes them.
+
 ## Test
 `RelayedBatchTest.FullOperatorLinkCarriesWholeFramesBesideHighPriority`, `RelayTest.HoldsInterruptedBatchOnlyWhileLinkIsCongested`,
 `RelayTest.ForwardsAllOrNothingOfInterruptedBatchWhenLinkFills`.

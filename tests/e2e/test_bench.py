@@ -1,8 +1,12 @@
 """`mpdgram bench` at a small size. The tests check its accounting, and no speed."""
 
 import json
+import re
+from pathlib import Path
 
 import pytest
+
+from daemons import Fleet, wait_until
 
 SHORT_RUN = ["--warmup", "0.5", "--duration", "1", "--rate", "50"]
 
@@ -55,3 +59,16 @@ def test_invalid_option_is_named(fleet, option, value):
     result = fleet.run_command("bench", "gateway", option, value)
     assert result.returncode == 2
     assert option in result.stderr
+
+
+def test_no_robot_can_get_the_port_of_the_gateway_daemon(fleet: Fleet) -> None:
+    """The robots bind ephemeral ports, and may do so before the daemon listens."""
+    benchmark = fleet.start_process(
+        "bench", "env", f"TMPDIR={fleet.directory}", fleet.binary, "bench", "load", "--robots", "1",
+        "--interface", "gateway-daemon", "--warmup", "0.5", "--duration", "3", "--rate", "50")
+    (port,) = wait_until(
+        lambda: [int(port) for path in fleet.directory.glob("*/daemon.log")
+                 for port in re.findall(r"listening on \S+:(\d+) ", path.read_text())],
+        "the daemon listens")
+    assert benchmark.wait_for_exit() == 0
+    assert port < int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
