@@ -24,7 +24,7 @@ The first three together took the failures in the first 10,000 of those seeds fr
 In that one, 20011852, a message's last fragments are 1 ms late on one of two paths, 1.6 s after the move.
 
 Of 3,000 new seeds from 41,000,000, one fails: in 41001964 the gateway's estimate of a 30 Mbit/s link falls to 1.8 under an even stream with jitter, and
-it refuses a command. That also happens without a move, and in 4 of 215 rolling restarts with 5 to 28 ms of jitter. No fix was tried; `OpenMoveIssueTest` shows it.
+it refuses a command. That also happens without a move, and in 4 of 215 rolling restarts with 5 to 28 ms of jitter. It was [fixed later](N-jitter-collapses-link-rate.md).
 
 Measuring all of an operator's connections in advance was rejected: twelve trains would share its link, and a train is as imprecise as above.
 Asking the old gateway for its summaries at the move would cost a round trip, in which the first message can start.

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "known_issues/expected_failure.h"
 #include "lab/scenario/loader.h"
 #include "regression/simulation_report.h"
 
@@ -391,19 +390,6 @@ event = [{at_s = 3, until_s = 5.9, gateway = 0, action = "drain"},
          {at_s = 6, gateway = 1, action = "drain"}])");
   EXPECT_GE(report.get_number("/takeovers/planned_moves"), 20);
   EXPECT_EQ(report.get_value("/takeovers/accepted_and_lost"), 0);
-}
-
-// A relay loses what it refuses, so near a move the search reports this as planned_move_loss.
-TEST(OpenMoveIssueTest, EvenStreamOnIdleLinkWithJitterIsNotRefused) {
-  const Report report = simulate_text(R"(duration_s = 12
-warmup_s = 1
-robots = 30
-path = [{name = "a", delay_ms = 45, jitter_ms = 21, rate_mbps = 20}]
-traffic = [{direction = "down", rate_pps = 53, size_bytes = [600, 1100]},
-           {rate_pps = 40, size_bytes = 500}])");
-  const double refused_count = report.get_number("/refused");
-  expect_known_issue("Jitter can make a link seem slow", refused_count == 0,
-                     fmt::format("{} datagrams were refused", refused_count));
 }
 
 }  // namespace

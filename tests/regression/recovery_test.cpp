@@ -18,6 +18,25 @@ TEST(RecoveryTest, JitterDoesNotRenewRateLimit) {
     event = [{at_s = 4, until_s = 6, path = "a", direction = "up", rate_mbps = 0.5}])"});
 }
 
+// A relay loses what it refuses, so near a move the search reports this as planned_move_loss.
+TEST(RecoveryTest, EvenStreamOnIdleLinkWithJitterIsNotRefused) {
+  for (const int jitter_ms : {12, 21}) {
+    const Report report = simulate_parts({R"(
+      duration_s = 12
+      warmup_s = 1
+      robots = 30
+      traffic = [{direction = "down", rate_pps = 53, size_bytes = [600, 1100]},
+                 {rate_pps = 40, size_bytes = 500}]
+      [[path]]
+      name = "a"
+      delay_ms = 45
+      rate_mbps = 20)",
+                                          fmt::format("jitter_ms = {}", jitter_ms)},
+                                         1);
+    EXPECT_EQ(report.get_number("/refused"), 0) << jitter_ms;
+  }
+}
+
 TEST(RecoveryTest, FramesThatExceededTokenBucketReturnAfterItsEnd) {
   for (const std::string_view bucket : {"rate_mbps = 0.5\nshaper_burst_bytes = 8000",
                                         "policer_mbps = 0.5\npolicer_burst_bytes = 8000"}) {

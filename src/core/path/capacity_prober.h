@@ -11,16 +11,22 @@ namespace mpdgram::path {
 class CapacityProber {
  public:
   /// Starts a train if the rate of `model` is unknown, or if a batch `was_refused` although the
-  /// link is idle. No packet of it is larger than `max_packet_size`. Under a `rate_limit`, trains
-  /// are short and rare: they only show whether the queue that caused it is the subflow's own.
+  /// link is idle, or only the model says that it is busy. No packet of the train is larger than
+  /// `max_packet_size`. Under a `rate_limit`, trains are short and rare: they only show whether the
+  /// queue that caused it is the subflow's own.
   /// A train of over three packets occupies the link for at most `max_duration`.
   void request_train(TimePoint now, const estimation::PathModel& model, bool was_refused,
                      std::size_t max_packet_size, double rate_limit, Duration max_duration) {
     const bool is_measured = model.is_measured(now);
     const bool is_limited = !std::isinf(rate_limit);
-    if ((is_measured && (!was_refused || model.get_backlog(now) > 0s)) ||
-        now - std::max(start_time_, model.get_link().get_test_time()) <
-            (is_limited ? kLimitedInterval : kInterval)) {
+    const estimation::LinkMeter& link = model.get_link();
+    const bool is_due = (!is_measured || (was_refused && model.get_backlog(now) == 0s)) &&
+                        now - std::max(start_time_, link.get_test_time()) >=
+                            (is_limited ? kLimitedInterval : kInterval);
+    const bool is_backlog_unconfirmed =
+        was_refused && !is_limited &&
+        now - std::max(start_time_, link.get_confirmation_time()) >= kConfirmationTimeout;
+    if (!is_due && !is_backlog_unconfirmed) {
       return;
     }
     start_time_ = now;
@@ -55,6 +61,7 @@ class CapacityProber {
  private:
   static constexpr Duration kInterval = 280ms;
   static constexpr Duration kLimitedInterval = 2s;
+  static constexpr Duration kConfirmationTimeout = 1s;
 
   TimePoint start_time_ = kDistantPast;
   std::size_t remaining_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cassert>
+#include <limits>
 #include <utility>
 
 namespace mpdgram::estimation {
@@ -20,6 +21,10 @@ constexpr Duration kMaxSpacing = 30ms;
 constexpr Duration kMaxTrainSpacing = 200us;
 /// The width of a path's jitter, as a multiple of its mean deviation.
 constexpr double kJitterRange = 3;
+/// Jitter may explain a queue delay of this multiple of its mean deviation, which is imprecise.
+constexpr int kMaxJitterDelay = 6;
+/// A packet with such a delay counts as at most this many times slower than a precise mean.
+constexpr double kMaxUnprovenSlowdown = 3;
 /// Smaller packets are too short on the link to give more than a bound on its rate.
 constexpr double kMinTestSize = 400;
 /// In seconds per byte: 10 Gbit/s.
@@ -61,6 +66,10 @@ bool LinkMeter::add_sample(const Sample& sample) {
   // The measured delay corrects a model whose rate is too low.
   own_delay_ = std::clamp<Duration>(wait, 0s, sample.queue_delay) +
                scale_duration(1s, sample.size / get_rate(sample.time));
+  if ((is_in_train && sample.size >= kMinTestSize) ||
+      sample.queue_delay > own_delay_ / 2 + scale_duration(sample.jitter, kJitterRange)) {
+    confirmation_time_ = sample.time;
+  }
   assert(own_delay_ >= 0s && recent_.bytes > 0 && mean_.bytes > 0);
   return has_queued;
 }
@@ -72,14 +81,30 @@ Duration LinkMeter::compute_max_spacing(const Sample& sample) const {
   return std::max(kMaxSpacing, from_seconds(time_per_byte * sample.size));
 }
 
+double LinkMeter::compute_max_link_seconds(const Sample& sample) const {
+  const bool is_mean_precise = mean_.seconds > kJitterRange * to_seconds(sample.jitter);
+  const bool is_in_train =
+      sample.send_spacing < kMaxTrainSpacing && (is_mean_precise || train_position_ > 1);
+  if (is_in_train || sample.queue_delay >= kMaxJitterDelay * sample.jitter) {
+    return std::numeric_limits<double>::infinity();
+  }
+  // The link may have been idle. The spacing would then lower the rate, at which more packets seem
+  // to wait.
+  return sample.size *
+         std::max(1 / get_rate(sample.time),
+                  is_mean_precise ? kMaxUnprovenSlowdown * mean_.get_time_per_byte() : 0);
+}
+
 void LinkMeter::measure_rate(const Sample& sample, Duration wait) {
+  const double max_seconds = compute_max_link_seconds(sample);
   const Duration age = sample.time - std::exchange(sample_time_, sample.time);
   jitter_range_ = scale_duration(sample.jitter, kJitterRange);
   // A packet cannot overtake, so it has the greatest jitter of its train so far. That stretches the
   // start of a train.
-  const double seconds =
+  const double seconds = std::min(
+      max_seconds,
       to_seconds(std::clamp<Duration>(sample.arrival_spacing, 0s, compute_max_spacing(sample))) -
-      to_seconds(jitter_range_) / ((train_position_ + 1) * (train_position_ + 2));
+          to_seconds(jitter_range_) / ((train_position_ + 1) * (train_position_ + 2)));
   recent_.add_sample(seconds, sample.size, kRecentMemory, compute_retention(age, kRecentLifetime));
   if (sample.size < kMinTestSize) {
     return;

@@ -50,6 +50,9 @@ class LinkMeter {
   [[nodiscard]] Duration get_own_delay() const { return own_delay_; }
   /// Returns when a large packet last waited for its predecessor, or kDistantPast.
   [[nodiscard]] TimePoint get_test_time() const { return test_time_; }
+  /// Returns when a train or a measured delay last showed that the link is no faster than its
+  /// rate. The spacing of packets that admission has paced at that rate does not.
+  [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
 
  private:
   /// The link needed `seconds` for `bytes`.
@@ -63,6 +66,8 @@ class LinkMeter {
 
   /// Returns the longest arrival spacing of `sample` that is no stall.
   [[nodiscard]] Duration compute_max_spacing(const Sample& sample) const;
+  /// Returns the longest time on the link that `sample` can prove despite its jitter.
+  [[nodiscard]] double compute_max_link_seconds(const Sample& sample) const;
   void measure_rate(const Sample& sample, Duration wait);
   /// Returns the uncertainty of `recent_.seconds`.
   [[nodiscard]] double get_error_seconds(TimePoint now) const;
@@ -71,6 +76,7 @@ class LinkMeter {
   Work mean_{.bytes = 1};
   TimePoint sample_time_ = kDistantPast;
   TimePoint test_time_ = kDistantPast;
+  TimePoint confirmation_time_ = kDistantPast;
   Duration jitter_range_{};
   Duration own_delay_{};
   double train_position_ = 0;
