@@ -37,6 +37,22 @@ TEST(RecoveryTest, EvenStreamOnIdleLinkWithJitterIsNotRefused) {
   }
 }
 
+TEST(RecoveryTest, EvenStreamReturnsAfterLinkWasVerySlow) {
+  for (const std::string_view scenario : {R"(
+      traffic = [{rate_pps = 50, size_bytes = 300}]
+      path = [{name = "a", delay_ms = 15, jitter_ms = 1, rate_mbps = 8}]
+      event = [{at_s = 2, until_s = 6, path = "a", direction = "up", rate_mbps = [0.02, 0.06]}])",
+                                          R"(
+      traffic = [{rate_pps = 30, size_bytes = 1000}]
+      path = [{name = "a", delay_ms = 40, jitter_ms = 12, rate_mbps = 8}]
+      event = [{at_s = 2, until_s = 6, path = "a", direction = "up", rate_mbps = [0.06, 0.3]}])"}) {
+    EXPECT_GE(
+        compute_mean_on_time_ratio({"duration_s = 14\nwarmup_s = 9\nrobots = 16", scenario}, 10),
+        0.999)
+        << scenario;
+  }
+}
+
 TEST(RecoveryTest, FramesThatExceededTokenBucketReturnAfterItsEnd) {
   for (const std::string_view bucket : {"rate_mbps = 0.5\nshaper_burst_bytes = 8000",
                                         "policer_mbps = 0.5\npolicer_burst_bytes = 8000"}) {

@@ -24,7 +24,7 @@ class CapacityProber {
                         now - std::max(start_time_, link.get_test_time()) >=
                             (is_limited ? kLimitedInterval : kInterval);
     const bool is_backlog_unconfirmed =
-        was_refused && !is_limited &&
+        was_refused &&
         now - std::max(start_time_, link.get_confirmation_time()) >= kConfirmationTimeout;
     if (!is_due && !is_backlog_unconfirmed) {
       return;

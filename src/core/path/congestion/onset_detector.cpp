@@ -33,6 +33,7 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time, 
     // The queue is the subflow's own, which the queue budgets bound.
     full_link_time_ = path.now;
     rise_ = {};
+    standing_delay_ = std::min(standing_delay_, model.get_cross_queue_delay());
     return;
   }
   steep_ramp_.add_sample(send_time, model.get_cross_delay(), model.get_jitter());
