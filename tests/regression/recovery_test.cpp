@@ -1,6 +1,5 @@
 // No estimate refuses traffic or excludes a path for long after its fault, in virtual time.
 
-#include "known_issues/expected_failure.h"
 #include "regression/simulation_report.h"
 
 namespace mpdgram::simulator {
@@ -178,8 +177,7 @@ TEST(RecoveryTest, FullRateReturnsWithinRoundTripsAfterDip) {
     path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10, via = ["backhaul"]}]
     event = [{at_s = 4, until_s = 4.5, bottleneck = "backhaul", rate_mbps = 4.2}])"},
                                                   5);
-  expect_known_issue("Refusals outlast a dip of a shared hop", ratio >= kPromisedRatio,
-                     fmt::format("{:.3f} on time", ratio));
+  EXPECT_GE(ratio, kPromisedRatio);
 }
 
 }  // namespace

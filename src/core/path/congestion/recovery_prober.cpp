@@ -1,0 +1,55 @@
+#include "core/path/congestion/recovery_prober.h"
+
+namespace mpdgram::congestion {
+namespace {
+
+/// A probe ends if the latest packets all exceed the first queue delay, or one exceeds the second.
+constexpr Duration kMaxProbeQueueDelay = 4ms;
+constexpr Duration kMaxProbePeakDelay = 12ms;
+/// The factor grows by a share of itself per second. That share rises by the first value per
+/// second, up to the second.
+constexpr double kProbeAcceleration = 120;
+constexpr double kMaxProbeGrowth = 16;
+/// The most that one sample adds, as a share of the factor.
+constexpr double kMaxProbeStep = 0.5;
+/// On a faster link, the greatest growth starts after this time without a queue.
+constexpr Duration kFasterLinkStartDelay = 100ms;
+/// A probe succeeds if the traffic has needed no more growth for this long.
+constexpr Duration kProbeSuccessTime = 500ms;
+
+}  // namespace
+
+void RecoveryProber::add_sample(const PathConditions& path, const Sample& sample) {
+  const Duration empty_time = sample.send_time - empty_since_;
+  if (empty_time < 0s) {
+    return;
+  }
+  if (path.model.get_queue_delay() > kMaxProbeQueueDelay ||
+      path.model.get_cross_queue_delay() > kMaxProbePeakDelay) {
+    start_delay_ = std::max(start_delay_, 2 * empty_time);
+    reset_probe(sample.send_time);
+    return;
+  }
+  const bool is_recovery_likely = sample.is_link_faster && empty_time > kFasterLinkStartDelay;
+  const Duration probe_time = empty_time - start_delay_;
+  if (!sample.is_limit_in_use || (!is_recovery_likely && probe_time <= 0s)) {
+    return;
+  }
+  const double step = is_recovery_likely
+                          ? kMaxProbeGrowth * to_seconds(sample.interval)
+                          : std::min(kProbeAcceleration * to_seconds(probe_time), kMaxProbeGrowth) *
+                                to_seconds(std::min(sample.interval, probe_time));
+  factor_ *= 1 + std::min(step, kMaxProbeStep);
+  growth_time_ = path.now;
+}
+
+void RecoveryProber::reset_probe(TimePoint start_time) {
+  factor_ = 1;
+  empty_since_ = start_time;
+}
+
+bool RecoveryProber::has_succeeded(TimePoint send_time) const {
+  return factor_ > 1 && send_time - growth_time_ > kProbeSuccessTime;
+}
+
+}  // namespace mpdgram::congestion
