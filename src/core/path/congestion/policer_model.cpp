@@ -9,6 +9,8 @@ namespace mpdgram::congestion {
 namespace {
 
 constexpr std::size_t kHistoryLength = 1024;
+/// The latest entries, which hold a truncated keyframe and the losses that follow it.
+constexpr std::size_t kRecentEntryCount = 40;
 /// The evidence for a bucket. Less suffices for one that is known, or that limits only bursts.
 constexpr double kMinEvidence = 10;
 /// The least error of a measured rate. The allowed rate starts lower by as much.
@@ -134,7 +136,8 @@ PolicerModel::Fit PolicerModel::replay_history(double min_rate, double max_rate)
       const double range = std::max(level - min_level, slow_level - min_slow_level) / kSegmentSize;
       const double weight = (run_length <= 6 ? 0.5 : 0) + 0.8 * std::log1p(std::min(range, 20.0));
       losses.push_back({level + size, slow_level + size, slow_level > kSegmentSize ? weight : -1});
-      fit.run_length = run_length;
+      fit.run_length =
+          index + kRecentEntryCount > history_.size() ? std::max(fit.run_length, run_length) : 0;
       min_level = level;
       min_slow_level = slow_level;
       continue;

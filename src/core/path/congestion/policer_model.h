@@ -57,7 +57,7 @@ class PolicerModel {
     /// Approximate log-likelihood ratios against random loss: of all losses, and of the new ones.
     double evidence = 0;
     double new_evidence = 0;
-    int run_length = 0;  ///< Of the latest consecutive losses.
+    int run_length = 0;  ///< The most consecutive losses among the latest entries.
   };
 
   [[nodiscard]] bool measure_bucket(TimePoint now, double send_rate);
