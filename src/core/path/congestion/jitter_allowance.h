@@ -14,13 +14,14 @@ class JitterAllowance {
   /// See OnsetDetector::add_sample.
   void add_sample(const PathConditions& path, Duration interval) {
     mean_jitter_ += scale_duration(path.model.get_jitter() - mean_jitter_,
-                                   std::min(divide_durations(interval, kMemory), 1.0));
-    if (path.model.get_cross_queue_delay() <= kOnsetDelay) {
+                                   std::min(divide_durations(interval, kJitterMemory), 1.0));
+    if (path.model.get_cross_queue_delay() <=
+        std::max(kOnsetDelay, kMaxPromisedRtt - path.base_rtt)) {
       return;
     }
     if (path.now >= suspension_end_) {
       suspension_ = path.now - suspension_end_ > kMaxSuspension
-                        ? kMemory
+                        ? kMinSuspension
                         : std::min(2 * suspension_, kMaxSuspension);
     }
     suspension_end_ = path.now + suspension_;
@@ -35,7 +36,10 @@ class JitterAllowance {
  private:
   /// The mean deviation of the delay that an overloaded queue causes by itself.
   static constexpr Duration kQueueJitter = 5ms;
-  static constexpr Duration kMemory = 2s;
+  /// A queue is long if it exceeds kOnsetDelay, and raises the round trip above this.
+  static constexpr Duration kMaxPromisedRtt = 100ms;
+  static constexpr Duration kJitterMemory = 500ms;
+  static constexpr Duration kMinSuspension = 2s;
   static constexpr Duration kMaxSuspension = 8s;
 
   Duration mean_jitter_{};

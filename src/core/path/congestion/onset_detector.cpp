@@ -24,8 +24,10 @@ bool has_lasting_queue(const estimation::PathModel& model) {
 
 void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time, Duration interval) {
   const estimation::PathModel& model = path.model;
+  // The start of a connection's traffic is no failover.
+  share_memory_ = std::min(path.send_rate > 0 ? share_memory_ + interval : 1ms, kMaxShareMemory);
   usual_share_ = std::lerp(usual_share_, std::max(path.traffic_share, 0.25),
-                           std::min(divide_durations(interval, 2s), 1.0));
+                           std::min(divide_durations(interval, share_memory_), 1.0));
   has_failed_over_ = path.traffic_share > kHeadroom * usual_share_;
   is_urgent_ = has_failed_over_ || path.base_rtt + model.get_cross_queue_delay() > kMaxSafeRtt;
   steep_onset_.reset();

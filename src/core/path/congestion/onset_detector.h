@@ -49,6 +49,8 @@ class OnsetDetector {
   }
 
  private:
+  static constexpr Duration kMaxShareMemory = 2s;
+
   DelayRamp steep_ramp_{200ms};
   DelayRamp slow_ramp_{1200ms};
   DelayRamp::Rise rise_;
@@ -59,6 +61,7 @@ class OnsetDetector {
   /// The subflow's mean share of the connection's traffic, and the bytes in flight at that share.
   double usual_share_ = 1;
   double usual_flight_ = 0;
+  Duration share_memory_ = kMaxShareMemory;  ///< The time over which that mean is taken.
   /// When the subflow last filled its own link, and when a rise last subsided.
   TimePoint full_link_time_ = kDistantPast;
   TimePoint spike_time_ = kDistantPast;
