@@ -51,7 +51,7 @@ TEST(OpenSenderIssueTest, ControlIsOnTimeInLastingOverloadOfSmallHopByEvenTraffi
     traffic = [{name = "control", priority = "high", rate_pps = 20, size_bytes = 200}, {rate_pps = 100}]
     bottleneck = [{name = "hop", rate_mbps = 3, queue_ms = 300}]
     path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10, via = ["hop"]}])"},
-                                                  3, "control");
+                                                  16, "control");
   expect_known_miss("Control is late after a sudden or severe overload", ratio, kPromisedRatio);
 }
 

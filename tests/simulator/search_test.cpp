@@ -149,9 +149,12 @@ TEST(SearchSeedTest, LowerMtuDoesNotAttractTrafficToLossyPath) {
   EXPECT_EQ(simulate_generated_scenario(3'400'132, false).failure, "");
 }
 
+TEST(SearchSeedTest, JitterSoonAfterStartOfTrafficIsNoOverload) {
+  EXPECT_EQ(simulate_generated_scenario(3'300'131, false).failure, "");
+}
+
 TEST(SearchSeedTest, RefusalsEndAfterEpisodeOfJitter) {
-  const std::string failures = simulate_generated_scenario(3'300'131, false).failure +
-                               simulate_generated_scenario(3'400'139, false).failure;
+  const std::string failures = simulate_generated_scenario(3'400'139, false).failure;
   expect_known_issue("Refusals outlast a dip of a shared hop", failures.empty(), failures);
 }
 

@@ -82,10 +82,9 @@ std::optional<OnsetDetector::Onset> OnsetDetector::find_onset(const PathConditio
     return Onset{path.traffic_share / usual_share_ - 1, 0s, true};
   }
   // On a link that the subflow has filled before, a steep rise is mostly a dip of the link's rate.
-  const bool has_spare_capacity = path.now - full_link_time_ > kHistoryDuration;
   const bool is_certain =
-      has_spare_capacity && path.now - spike_time_ > (has_failed_over_ ? 1000ms : 2500ms);
-  if (steep_onset_ && has_spare_capacity &&
+      has_spare_capacity(path.now) && path.now - spike_time_ > (has_failed_over_ ? 1000ms : 2500ms);
+  if (steep_onset_ && has_spare_capacity(path.now) &&
       steep_onset_->queue_delay + path.model.get_base_delay() - rise_.start_delay > kOnsetDelay) {
     return Onset{steep_onset_->excess, steep_onset_->queue_delay,
                  is_certain && steep_onset_->is_certain};
@@ -97,8 +96,12 @@ std::optional<OnsetDetector::Onset> OnsetDetector::find_onset(const PathConditio
   return std::nullopt;
 }
 
+bool OnsetDetector::has_spare_capacity(TimePoint now) const {
+  return now - full_link_time_ > kHistoryDuration;
+}
+
 std::optional<DelayRise> OnsetDetector::get_warning(TimePoint now) const {
-  if (now - full_link_time_ < kHistoryDuration) {
+  if (!has_spare_capacity(now)) {
     return std::nullopt;
   }
   return rise_.has_ended ? DelayRise{}

@@ -39,6 +39,8 @@ class OnsetDetector {
   [[nodiscard]] TimePoint get_rise_start() const { return rise_.start; }
   [[nodiscard]] bool has_failed_over() const { return has_failed_over_; }
   [[nodiscard]] TimePoint get_long_queue_time() const { return long_queue_time_; }
+  /// Returns false if the subflow has recently filled its link by itself.
+  [[nodiscard]] bool has_spare_capacity(TimePoint now) const;
   /// See SendLimit::rise.
   [[nodiscard]] std::optional<DelayRise> get_warning(TimePoint now) const;
   /// Returns the queue delay that the latest samples have in common.
