@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kHistoryLength = 1024;
 /// The latest entries, which hold a truncated keyframe and the losses that follow it.
 constexpr std::size_t kRecentEntryCount = 40;
+constexpr int kMinRunLength = 3;
 /// The evidence for a bucket. Less suffices for one that is known, or that limits only bursts.
 constexpr double kMinEvidence = 10;
 /// The least error of a measured rate. The allowed rate starts lower by as much.
@@ -80,8 +81,8 @@ bool PolicerModel::measure_bucket(TimePoint now, double send_rate) {
     }
     // A keyframe was truncated. To wait for the next one would cost more than an error does.
     const double min_rate = 1.5 * std::max(send_rate, kMinRate);
-    fit = replay_history(min_rate, min_rate);
-    fit = fit.run_length >= 3 ? find_fit(min_rate, max_rate, fit) : Fit{};
+    fit = has_recent_loss_run() ? find_fit(min_rate, max_rate, replay_history(min_rate, min_rate))
+                                : Fit{};
     if (fit.new_evidence < weak_evidence) {
       return false;
     }
@@ -98,6 +99,15 @@ bool PolicerModel::measure_bucket(TimePoint now, double send_rate) {
   bucket.depth -= kSegmentSize;
   set_bucket(now, bucket);
   return true;
+}
+
+bool PolicerModel::has_recent_loss_run() const {
+  int run_length = 0;
+  for (std::size_t index = history_.size() - std::min(history_.size(), kRecentEntryCount);
+       index < history_.size() && run_length < kMinRunLength; ++index) {
+    run_length = history_[index].is_lost ? run_length + 1 : 0;
+  }
+  return run_length == kMinRunLength;
 }
 
 /// Branch and bound. The evidence has narrow peaks, so no grid of rates would find them.
@@ -136,8 +146,6 @@ PolicerModel::Fit PolicerModel::replay_history(double min_rate, double max_rate)
       const double range = std::max(level - min_level, slow_level - min_slow_level) / kSegmentSize;
       const double weight = (run_length <= 6 ? 0.5 : 0) + 0.8 * std::log1p(std::min(range, 20.0));
       losses.push_back({level + size, slow_level + size, slow_level > kSegmentSize ? weight : -1});
-      fit.run_length =
-          index + kRecentEntryCount > history_.size() ? std::max(fit.run_length, run_length) : 0;
       min_level = level;
       min_slow_level = slow_level;
       continue;

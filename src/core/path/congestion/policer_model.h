@@ -57,10 +57,10 @@ class PolicerModel {
     /// Approximate log-likelihood ratios against random loss: of all losses, and of the new ones.
     double evidence = 0;
     double new_evidence = 0;
-    int run_length = 0;  ///< The most consecutive losses among the latest entries.
   };
 
   [[nodiscard]] bool measure_bucket(TimePoint now, double send_rate);
+  [[nodiscard]] bool has_recent_loss_run() const;
   /// Returns the fit in the range of rates with the most evidence, or `best` if that has more.
   [[nodiscard]] Fit find_fit(double min_rate, double max_rate, Fit best) const;
   /// Returns the fit at `max_rate`, with an upper bound of the evidence in the range.
