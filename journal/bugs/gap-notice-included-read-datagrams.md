@@ -27,7 +27,17 @@ whose datagram was dropped: either order leaves the same queue and the same coun
 Any two readings with the same `InErrors` now clear all sends between them, at no cost. And 512 checks are reserved for sends at which the socket may be
 full, so those to a prompt reader no longer use them up. The rate of checks is the same.
 
+## Other attempts
+
+| Attempt | Result |
+| --- | --- |
+| A worker waits up to 0.3 ms for another's checked send | With 2 to 4 workers, 1 to 5 of about 250 gaps were false, and 0 to 6 without it |
+| The same for up to 3 ms | 0 to 1. Not kept: a preempted worker would hold up all robots of the others |
+| A new type of notice for an unproven loss | Not built. Programs that follow the manual ignore it, so they would have losses without a gap |
+
+A notice enters the socket after the datagram, so an application can always ignore the numbers that it has already read.
+
 ## Test
 
 `FullSocketTest.GapNoticeIsExactAboveRateOfCheckedSends`.
-`WithoutUdpDiagTest.GapNoticeIsExactIfAnotherSenderOverflowsSocketDuringSend` is expected to fail.
+`WithoutUdpDiagTest.GapNoticeIsExactIfAnotherSenderOverflowsSocketDuringSend` and `FullSocketTest.GapNoticeIsExactInContinualOverflow` are expected to fail.

@@ -5,6 +5,7 @@
 #include <linux/inet_diag.h>
 #include <sys/syscall.h>
 
+#include <cstring>
 #include <map>
 #include <set>
 #include <thread>
@@ -38,6 +39,8 @@ extern "C" ssize_t mnl_socket_sendto(const mnl_socket* socket, const void* reque
 }
 
 Duration send_delay{};
+bool withholds_send = false;  ///< The next send call succeeds without a packet, as with a qdisc.
+bool lacks_timestamps = false;
 // Each runs once, directly before or after the next send call.
 std::function<void()> before_send;
 std::function<void()> after_send;
@@ -53,8 +56,25 @@ void run_hook(std::function<void()>& hook) {
 extern "C" ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
   std::this_thread::sleep_for(std::exchange(send_delay, {}));
   run_hook(before_send);
-  const ssize_t result = syscall(SYS_sendmsg, descriptor, message, flags);
+  const ssize_t result =
+      std::exchange(withholds_send, false) ? 0 : syscall(SYS_sendmsg, descriptor, message, flags);
   run_hook(after_send);
+  return result;
+}
+
+/// Replaces the C library's function. Until the kernel has enabled receive timestamps, a packet
+/// gets the time of this call.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int recvmmsg(int descriptor, mmsghdr* messages, unsigned count, int flags,
+                        timespec* timeout) {
+  const auto result =
+      static_cast<int>(syscall(SYS_recvmmsg, descriptor, messages, count, flags, timeout));
+  for (int index = 0; index < result && lacks_timestamps; ++index) {
+    if (cmsghdr* const control = CMSG_FIRSTHDR(&messages[index].msg_hdr)) {
+      const timespec now = io::to_timespec(io::read_system_clock(CLOCK_REALTIME));
+      std::memcpy(CMSG_DATA(control), &now, sizeof(now));
+    }
+  }
   return result;
 }
 
@@ -359,6 +379,25 @@ TEST_P(FullSocketTest, GapNoticeIsExactAboveRateOfCheckedSends) {
   }
 }
 
+TEST_P(FullSocketTest, GapNoticeIsExactInContinualOverflow) {
+  std::size_t repeated_count = 0;
+  for (int burst_index = 0; burst_index < 10 && repeated_count == 0; ++burst_index) {
+    const SequenceNumber first_sequence = next_sequence;
+    for (int index = 0; index < 1000; ++index) {
+      write_channel(std::string(1200, 'x'));
+    }
+    repeated_count = count_repeated_reports(first_sequence);
+  }
+  if (open_sock_diag_inspector()) {
+    EXPECT_EQ(repeated_count, 0);
+  } else if (repeated_count == 0) {
+    GTEST_SKIP() << "the process is too slow to use up the reserved checks";
+  } else {
+    expect_known_issue("A gap notice can include a datagram that was read", false,
+                       "read datagrams are in a gap notice");
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutUdpDiag, FullSocketTest, testing::Bool());
 
 /// A steered SO_REUSEPORT member that exists only during the send call has the effect of a `tproxy`
@@ -488,6 +527,29 @@ TEST_F(UdpChannelTest, DatagramThatEntersSocketAfterDeadlineIsUnknown) {
   EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::unknown));
 }
 
+TEST_F(UdpChannelTest, FrameOfEarlierSendConfirmsNothing) {
+  open_channel();
+  withholds_send = true;
+  for (int count = 0; count < 2; ++count) {  // The second call may have released the first packet.
+    write_channel("a");
+    ports.flush();
+  }
+  EXPECT_THAT(read_application(1), ElementsAre("a"));
+  EXPECT_THAT(list_dispositions(), Each(Disposition::unobserved));
+}
+
+TEST_F(UdpChannelTest, PacketWithoutReceiveTimestampDoesNotSeemFresh) {
+  application.send_to(application.get_local_address(), to_payload("a"));
+  ASSERT_TRUE(io::wait_until_readable(application.get_descriptor(), 20s));
+  const TimePoint arrival_time = io::read_host_time();
+  std::this_thread::sleep_for(5ms);
+  lacks_timestamps = true;
+  const auto packets = application.receive(storage);
+  lacks_timestamps = false;
+  ASSERT_EQ(packets.size(), 1);
+  EXPECT_LE(packets.front().arrival_time, arrival_time);
+}
+
 TEST_F(UdpChannelTest, ReadLimitDoesNotSplitFrame) {
   config.listen = parse_ip_address("127.0.7.6").value();
   const SocketAddress address = open_channel();
@@ -545,6 +607,21 @@ TEST_F(WithoutUdpDiagTest, GapNoticeIsExactIfAnotherSenderOverflowsSocketDuringS
   const bool is_exact = read_application(1).front() != encode_notice({RecordType::gap, 1});
   expect_known_issue("A gap notice can include a datagram that was read", is_exact,
                      "the read datagram is in a gap notice");
+}
+
+TEST_F(WithoutUdpDiagTest, NoticeThatSmallSocketDropsIsSentAgain) {
+  config.has_header = true;
+  application = open_application({.receive_buffer_size = 16'000});
+  open_channel();
+  before_send = [&] {
+    while (application.get_receive_drop_count() == 0) {
+      application.send_to(application.get_local_address(), to_payload("other"));
+    }
+  };
+  ports.handle_event({.detail = Gap{7, 1}}, "r1");
+  ASSERT_THAT(read_application(1), Each("other"));
+  EXPECT_THAT(read_application(1),
+              ElementsAre(encode_notice({.type = RecordType::gap, .count = 1, .sequence = 7})));
 }
 
 TEST_F(WithoutUdpDiagTest, StopsDuringStall) {

@@ -44,10 +44,6 @@ class EgressTracker {
   /// Like check_send, for a notice. One that `is_urgent` does not wait for the end of a stall.
   [[nodiscard]] std::optional<ChannelDropReason> check_notice(TimePoint now, EgressFlow& flow,
                                                               const SendSize& size, bool is_urgent);
-  /// Directly follows the send of a notice. Returns false if a socket is known to have dropped it.
-  [[nodiscard]] static bool handle_notice_send(TimePoint now, EgressFlow& flow) {
-    return !flow.socket || flow.socket->finish_trial(now, flow);
-  }
   void handle_icmp_error(TimePoint now, EgressFlow& flow);
   /// Must precede the destruction of `flow`.
   void remove_flow(EgressFlow& flow);

@@ -197,6 +197,26 @@ void ObservedSocket::prepare_send(TimePoint now, const EgressFlow& flow) {
   queue_.prepare_send(is_send_checked_ ? queue_size_before_send_ : std::nullopt);
 }
 
+void ObservedSocket::prepare_notice_send(TimePoint now, const EgressFlow& flow) {
+  is_send_checked_ = must_locate_overflow(flow) &&
+                     firewall_.allow_check(now, destination_.family, get_check_priority(now, flow));
+  if (is_send_checked_) {
+    firewall_.read_counters(destination_.family);
+  }
+}
+
+bool ObservedSocket::handle_notice_send(TimePoint send_time, EgressFlow& flow) {
+  if (!is_send_checked_ || route_ == Route::on_trial) {
+    return finish_trial(send_time, flow);
+  }
+  firewall_.read_counters(destination_.family);
+  if (firewall_.excludes_overflow(destination_.family, send_time, send_time)) {
+    return true;
+  }
+  take_sample(io::read_host_time());
+  return drop_time_ < send_time;
+}
+
 void ObservedSocket::handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
                                  std::span<const Delivery> deliveries) {
   const ArrivalEvidence evidence = collect_evidence(send_time, flow);

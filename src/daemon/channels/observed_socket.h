@@ -60,8 +60,9 @@ class ObservedSocket {
   /// Directly follows that call if it succeeded. Settles `deliveries` later.
   void handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
                    std::span<const Delivery> deliveries);
-  /// Directly follows the send of a notice. Returns false if a stalled member has dropped it.
-  bool finish_trial(TimePoint now, EgressFlow& flow);
+  /// These two surround the send of a notice. The second returns false if the socket dropped it.
+  void prepare_notice_send(TimePoint now, const EgressFlow& flow);
+  [[nodiscard]] bool handle_notice_send(TimePoint send_time, EgressFlow& flow);
   void finish_send() { queue_.release_capacity(); }
   /// Settles the datagrams that the latest sample decides. Returns true if further samples are due.
   [[nodiscard]] bool settle_datagrams(TimePoint now);
@@ -81,6 +82,8 @@ class ObservedSocket {
 
   /// Sets `route_` for the next send. Returns true if that may pass the stalled members of a group.
   [[nodiscard]] bool select_route(TimePoint now, const EgressFlow& flow, Duration min_timeout);
+  /// Returns false if a stalled member has dropped the latest send.
+  bool finish_trial(TimePoint now, EgressFlow& flow);
   [[nodiscard]] Duration get_min_stall_timeout(Duration lifetime) const {
     return std::max(lifetime * 2 / 3, 2 * inspector_.get_sample_interval());
   }

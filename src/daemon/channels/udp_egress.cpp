@@ -12,6 +12,8 @@ namespace {
 
 /// Gaps and refusals leave the application's buffer and time to datagrams, and to other robots.
 constexpr RateLimit kNoticeLimit{.events_per_second = 2000, .burst_size = 32};
+/// A frame that no device has sent after this time counts as lost.
+constexpr Duration kMaxFrameDelay = 1s;
 
 /// Returns true if a send of several datagrams that failed with `error_number` has sent none.
 bool precedes_transmission(int error_number) {
@@ -149,8 +151,13 @@ std::optional<ChannelDropReason> UdpEgress::handle_send_result(
   const TimePoint end_time = io::read_host_time();
   if (flow_->is_local) {
     flow_->is_direct = false;  // Until read_errors finds the frame.
+    const std::size_t earlier_count =
+        now < missing_frame_time_ + kMaxFrameDelay ? missing_frame_count_ : 0;
+    missing_frame_count_ = earlier_count + 1;
+    const std::size_t icmp_count = read_errors();
+    missing_frame_time_ = missing_frame_count_ > earlier_count ? now : missing_frame_time_;
     // This host rejects a datagram for a closed port within the send call.
-    if (read_errors() >= deliveries.size() && flow_->is_direct && !flow_->socket) {
+    if (icmp_count >= deliveries.size() && flow_->is_direct && !flow_->socket) {
       return ChannelDropReason::port_unreachable;
     }
   }
@@ -221,8 +228,13 @@ bool UdpEgress::write_first_notice() {
     return is_urgent && reason == ChannelDropReason::port_unreachable;
   }
   notice_limiter_.take_token(now, kNoticeLimit);
-  const bool is_sent =
-      send_notice(notices_.get_first_notice()) && EgressTracker::handle_notice_send(now, *flow_);
+  ObservedSocket* const receiver = flow_->socket.get();
+  if (receiver != nullptr) {
+    receiver->prepare_notice_send(now, *flow_);
+  }
+  const TimePoint send_time = io::read_host_time();
+  const bool is_sent = send_notice(notices_.get_first_notice()) &&
+                       (receiver == nullptr || receiver->handle_notice_send(send_time, *flow_));
   EgressTracker::finish_send(*flow_);
   return is_sent;
 }
@@ -252,7 +264,9 @@ std::size_t UdpEgress::read_errors() {
   while (const auto error = socket_.poll_error(buffer)) {
     if (flow_ && error->origin == Origin::frame_copy) {
       const auto source = find_loopback_source(error->bytes, flow_->destination);
-      flow_->is_direct = source.has_value();
+      // A qdisc may have delayed the frame of an earlier send.
+      missing_frame_count_ -= std::min<std::size_t>(missing_frame_count_, 1);
+      flow_->is_direct = source && missing_frame_count_ == 0;
       flow_->source = source.value_or(flow_->source);
     } else if (flow_ && error->origin == Origin::icmp && error->destination == flow_->destination) {
       context_.tracker.handle_icmp_error(io::read_host_time(), *flow_);

@@ -74,6 +74,9 @@ class UdpEgress {
   std::optional<EgressFlow> flow_;
   std::optional<SocketAddress> route_source_;  ///< At set_destination.
   int send_error_number_ = 0;
+  // The sends whose frame has not been returned, and the time of the latest one.
+  std::size_t missing_frame_count_ = 0;
+  TimePoint missing_frame_time_ = kDistantPast;
   std::optional<ChannelDropReason> logged_drop_reason_;  ///< Since the latest successful send.
   SocketAddress source_;                       ///< Unspecified: the kernel selects the IP address.
   NoticeQueue notices_{context_.has_notices};  ///< Empty without `flow_`.

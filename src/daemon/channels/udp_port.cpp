@@ -359,6 +359,7 @@ Result<std::unique_ptr<UdpPort>> open_udp_port(PortSet& ports,
                                                std::span<const ChannelConfig> configs,
                                                SocketOpener open_socket,
                                                std::shared_ptr<BacklogRegistry> backlogs) {
+  io::has_segmentation();  // Its probe must not delay a batch whose age is already in its header.
   auto poller = io::Poller::open();
   auto timer = io::Timer::open();
   auto notifier = io::Notifier::open();

@@ -171,12 +171,12 @@ bool probe_segmentation() {
          recv(descriptor, buffer.data(), buffer.size(), 0) == 1;
 }
 
+}  // namespace
+
 bool has_segmentation() {
   static const bool is_supported = probe_segmentation();
   return is_supported;
 }
-
-}  // namespace
 
 UdpSocket::UdpSocket(FileDescriptor descriptor, const SocketAddress& local_address)
     : descriptor_(std::move(descriptor)), local_address_(local_address) {}
@@ -245,6 +245,16 @@ void UdpSocket::disconnect() {
   std::ignore = ::connect(descriptor_.get(), &none, sizeof(none));
 }
 
+TimePoint UdpSocket::get_arrival_time(Duration timestamp, const ClockSample& sample) {
+  // The kernel enables timestamps some time after the first socket of the host asks for them. An
+  // earlier packet gets the time of its receive call.
+  has_seen_timestamp_ = has_seen_timestamp_ || timestamp < sample.wall_time ||
+                        timestamp > read_system_clock(CLOCK_REALTIME);
+  return has_seen_timestamp_ || arrival_bias_ == ArrivalBias::later
+             ? convert_timestamp(timestamp, empty_sample_, sample, arrival_bias_)
+             : empty_sample_.host_time;
+}
+
 std::span<ReceivedPacket> UdpSocket::receive(ReceiveBatch& batch, const Clock& clock) {
   const ClockSample sample = read_clock_sample();
   const std::span<mmsghdr> headers = batch.messages_.get_headers();
@@ -267,8 +277,7 @@ std::span<ReceivedPacket> UdpSocket::receive(ReceiveBatch& batch, const Clock& c
     for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
          control = CMSG_NXTHDR(&header, control)) {
       if (control->cmsg_level == SOL_SOCKET) {
-        host_time = convert_timestamp(to_duration(read_control_value<timespec>(*control)),
-                                      empty_sample_, sample, arrival_bias_);
+        host_time = get_arrival_time(to_duration(read_control_value<timespec>(*control)), sample);
       } else if (control->cmsg_level == SOL_UDP) {
         segment_size = static_cast<std::size_t>(std::max(read_control_value<int>(*control), 1));
       } else {

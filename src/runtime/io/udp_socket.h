@@ -121,14 +121,21 @@ class UdpSocket {
  private:
   UdpSocket(FileDescriptor descriptor, const SocketAddress& local_address);
 
+  /// `sample` precedes the receive call that returned `timestamp`.
+  [[nodiscard]] TimePoint get_arrival_time(Duration timestamp, const ClockSample& sample);
+
   FileDescriptor descriptor_;
   SocketAddress local_address_;
   bool queues_errors_ = false;
   ArrivalBias arrival_bias_ = ArrivalBias::earlier;
   /// Before Linux 6.11, UDP_SEGMENT fails on a device without checksum offload.
   bool has_device_refused_segments_ = false;
+  bool has_seen_timestamp_ = false;
   /// Every waiting packet arrived after this sample.
   ClockSample empty_sample_{};
 };
+
+/// Returns true if the kernel supports UDP_SEGMENT. The first call takes up to 20 ms.
+bool has_segmentation();
 
 }  // namespace mpdgram::io
