@@ -38,5 +38,6 @@ another takeover of the operator. A span has no end if the connection's close is
 Senders that alternate cost half a byte of log per datagram, and a gateway's client that alternates between robots 3 or 4. With five clients, a robot's block
 writes on ext4 rose from 0.44 to 0.52 GB per day, and with `data=journal` from 0.88 to 0.93. A first encoding with 3 bytes per datagram gave 0.95 instead of 0.52.
 
+These records would also fill the backlog of a stalled disk sooner, so a full backlog first merges them (`LogWriterTest.FullBacklogFirstLosesOnlySendIdsOfClients`).
 The rows of UDP channels have no
 `first_send_id`. A client whose records are all missing from the inputs cannot make an identifier ambiguous.

@@ -6,6 +6,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
+#include "base/logged_send_id.h"
 #include "log/synthetic_traffic.h"
 #include "runtime/io/poller.h"
 #include "runtime/io/temporary_directory.h"
@@ -175,6 +176,26 @@ TEST_F(LogWriterTest, DiscardsFullBacklogExceptChangesOfOpenConnections) {
   EXPECT_THAT(committed_batches.back().opened, ElementsAre(make_opened_record(2)));
   EXPECT_THAT(committed_batches.back().ranges, SizeIs(1));
   EXPECT_THAT(committed_batches.back().closed, ElementsAre(earlier_closed));
+}
+
+TEST_F(LogWriterTest, FullBacklogFirstLosesOnlySendIdsOfClients) {
+  start_with_stalled_disk({.commit_timeout = 1h, .max_backlog_records = 20});
+  LogBatch batch;
+  for (std::uint64_t index = 0; index < 30; ++index) {
+    batch.ranges.push_back({ConnectionId{1 + index / 10},
+                            RangeKind::sent,
+                            {},
+                            index,
+                            encode_logged_send_id({2, 250 * index}),
+                            1});
+  }
+  submit_batch(batch);
+  first_result.set_value({});
+  EXPECT_EQ(wait_for_result(), (CommitResult{1, true}));
+  ASSERT_EQ(wait_for_result(), (CommitResult{2, true}));
+  ASSERT_THAT(committed_batches.back().ranges, SizeIs(4));
+  EXPECT_EQ(committed_batches.back().ranges[1],
+            (RangeRecord{ConnectionId{2}, RangeKind::sent, {}, 10, encode_logged_send_id({}), 10}));
 }
 
 TEST_F(LogWriterTest, CommitsSubmittedBatchesOnDestruction) {

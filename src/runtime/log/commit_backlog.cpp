@@ -4,6 +4,8 @@
 #include <set>
 #include <utility>
 
+#include "base/logged_send_id.h"
+
 namespace mpdgram::log {
 namespace {
 
@@ -14,6 +16,25 @@ void move_records(LogBatch& source, LogBatch& target) {
   target.closed.insert(target.closed.end(), source.closed.begin(), source.closed.end());
   std::ranges::move(source.events, std::back_inserter(target.events));
   clear_records(source);
+}
+
+/// Returns the number of records that it has removed.
+std::size_t merge_sent_records(std::vector<RangeRecord>& records) {
+  std::vector<RangeRecord> merged;
+  for (const RangeRecord& record : records) {
+    RangeRecord* const last = merged.empty() ? nullptr : &merged.back();
+    if (last != nullptr && last->kind == RangeKind::sent && record.kind == RangeKind::sent &&
+        last->connection_id == record.connection_id &&
+        last->first_sequence + last->count == record.first_sequence &&
+        decode_logged_send_id(record.first_send_id)) {
+      last->first_send_id = encode_logged_send_id({});
+      last->count += record.count;
+    } else {
+      merged.push_back(record);
+    }
+  }
+  records.swap(merged);
+  return merged.size() - records.size();
 }
 
 }  // namespace
@@ -47,6 +68,13 @@ void CommitBacklog::merge_commits() {
   }
   move_records(newest_.batch, merged);
   newest_.batch = std::move(merged);
+}
+
+void CommitBacklog::discard_send_ids() {
+  for (Commit& commit : delayed_commits_) {
+    record_count_ -= merge_sent_records(commit.batch.ranges);
+  }
+  record_count_ -= merge_sent_records(newest_.batch.ranges);
 }
 
 void CommitBacklog::discard_records() {

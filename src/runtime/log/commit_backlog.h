@@ -18,6 +18,8 @@ class CommitBacklog {
   /// Exchanges `commit`, which must have no records, for the oldest one.
   void take_commit(Commit& commit);
   void merge_commits();
+  /// Merges a daemon's `sent` records that only the clients' send identifiers have kept apart.
+  void discard_send_ids();
   /// Reduces the records to their net change of the set of open connections, which has a bounded
   /// size.
   void discard_records();

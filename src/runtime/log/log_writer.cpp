@@ -55,7 +55,7 @@ class ThreadedLogWriter final : public LogWriter {
     }
     backlog_.add_batch(read_wall_time(), batch,
                        now - commit_start_time_.value_or(now) > kStallDuration);
-    if (backlog_.get_record_count() > max_backlog_records_) {
+    if (backlog_.get_record_count() > max_backlog_records_ && !shrink_backlog()) {
       backlog_.discard_records();
       complete_batches(kAllBatches,
                        make_error("the disk is too slow: over {} log records were discarded",
@@ -99,6 +99,12 @@ class ThreadedLogWriter final : public LogWriter {
   };
 
   static constexpr auto kAllBatches = ~std::uint64_t{0};
+
+  /// Returns true if that has made room for more than a few batches. Requires `mutex_`.
+  bool shrink_backlog() {
+    backlog_.discard_send_ids();
+    return backlog_.get_record_count() <= max_backlog_records_ - max_backlog_records_ / 8;
+  }
 
   /// Requires `mutex_`.
   void apply_commit_timeout(SteadyClock::time_point now) {
