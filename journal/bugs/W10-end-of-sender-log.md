@@ -14,8 +14,10 @@ A log without holes was taken for complete, so any delivery without a `sent` rec
 
 ## Fix
 
-A connection that is open at the end of a finished segment continues in one that was not given. So does a connection that follows all others, unless the writer
+A connection that is open at the finished end of its worker's last segment continues in one that was not given. So does a connection that follows all others, unless the writer
 has crashed since then or still runs. Their deliveries are `received`.
+
+At first any finished segment counted. In a run with random faults, 326 deliveries then became `received` although all logs were given, because a failed commit also finishes its segment.
 
 ## Test
 

@@ -32,6 +32,14 @@ TEST_F(ReconcilerTest, CountsNoUnknownOutcomeAfterLastGivenSegmentOfSender) {
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 delivered", "5-20 received", "0-30 received"));
 }
 
+TEST_F(ReconcilerTest, ResolvesSendsThatFailedCommitsHaveLostBeforeLaterSegment) {
+  write_segment(Role::robot, {make_range(sent, 0, 5)});
+  write_segment(Role::gateway, {make_range(delivered, 0, 20)});
+  ++opened.epoch;
+  write_segment(Role::robot, {});
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 delivered", "5-20 delivered"));
+}
+
 TEST_F(ReconcilerTest, KeepsDirectionsApart) {
   write_segment(Role::gateway, {make_range(sent, 0, 5), make_range(gap, 0, 3)});
   write_segment(Role::robot, {make_range(sent, 0, 3), make_range(delivered, 0, 5)});

@@ -141,12 +141,20 @@ void Coverage::classify_logs() {
         unfinished_times_[endpoint] = std::max(unfinished_times_[endpoint], entry->second);
       }
     }
-    if (std::ranges::any_of(names, [&](const log::SegmentName& name) {
-          return name.segment_index > 0 &&
-                 !names.contains({name.worker_index, name.segment_index - 1});
-        })) {
-      logs_with_holes_.insert(endpoint);
-    }
+    add_segment_names(endpoint, names);
+  }
+}
+
+void Coverage::add_segment_names(const EndpointKey& endpoint,
+                                 const std::set<log::SegmentName>& names) {
+  for (const log::SegmentName& name : names) {
+    last_segment_indexes_[{endpoint, name.worker_index}] = name.segment_index;
+  }
+  if (std::ranges::any_of(names, [&](const log::SegmentName& name) {
+        return name.segment_index > 0 &&
+               !names.contains({name.worker_index, name.segment_index - 1});
+      })) {
+    logs_with_holes_.insert(endpoint);
   }
 }
 
@@ -222,9 +230,12 @@ SequenceInterval Coverage::get_unlogged_sends(const ConnectionKey& key, Role sen
 bool Coverage::outlasts_log(const ConnectionKey& key, Role writer) const {
   const ConnectionIndex& connection = log_index_.connections.at(key);
   if (!connection.appearances[writer].empty()) {
+    const std::size_t index = connection.appearances[writer].back().segment_index;
+    const log::SegmentName& name = log_index_.segments[index].name;
     return ends_in_copy(key, writer) ||
-           (!connection.reset_reasons[writer] &&
-            states_[connection.appearances[writer].back().segment_index].tail == Tail::finished);
+           (!connection.reset_reasons[writer] && states_[index].tail == Tail::finished &&
+            name.segment_index ==
+                last_segment_indexes_.at({{writer, key.get_key(writer)}, name.worker_index}));
   }
   const auto [endpoint, robot_key, epoch] = make_epoch_key(key, writer);
   const auto first = appearances_.lower_bound({endpoint, robot_key, Epoch{}});

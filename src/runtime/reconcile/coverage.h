@@ -56,8 +56,9 @@ class Coverage {
   void add_segments(bool is_snapshot);
   void add_segment(std::size_t index, bool is_snapshot);
   void find_holes();
-  /// Sets `logs_with_holes_` and `unfinished_times_`.
+  /// Sets `logs_with_holes_`, `last_segment_indexes_` and `unfinished_times_`.
   void classify_logs();
+  void add_segment_names(const EndpointKey& endpoint, const std::set<log::SegmentName>& names);
   /// Returns true if `writer` may have logged more of the connection `key` after its last input.
   [[nodiscard]] bool outlasts_log(const ConnectionKey& key, Role writer) const;
   void add_connection(const EpochKey& key, const std::vector<Appearance>& appearances);
@@ -82,6 +83,8 @@ class Coverage {
   std::set<std::string> corrupt_copies_;
   std::set<PublicKey> operator_keys_;
   std::set<EndpointKey> logs_with_holes_;
+  /// The greatest SegmentName::segment_index of each log and worker.
+  std::map<std::pair<EndpointKey, std::size_t>, std::uint64_t> last_segment_indexes_;
   /// When each log's latest segment began whose writer has crashed or still runs.
   std::map<EndpointKey, WallTime> unfinished_times_;
   std::set<EndpointKey> logs_with_empty_start_;
