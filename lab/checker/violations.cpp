@@ -188,7 +188,17 @@ class RobotChecker {
         unaware_span.begin = std::max(unaware_span.begin, packet.transit.end);
       }
     }
-    if (lifecycle_.measure_running_time(*end.process, unaware_span) >= kMaxResetDelay) {
+    // A timeout waits for the burst of work in which it expires, but for no earlier one.
+    const ProcessLifetime& lifetime = lifecycle_.get_lifetime(*end.process);
+    unaware_span.end = std::min(unaware_span.end, lifetime.get_end_time());
+    Duration delay = lifecycle_.measure_running_time(*end.process, unaware_span);
+    for (const TimeSpan& stall : lifetime.stalls) {
+      if (unaware_span.contains(stall.begin)) {
+        delay =
+            std::max(delay, measure_outside({unaware_span.begin, stall.begin}, lifetime.pauses));
+      }
+    }
+    if (delay >= kMaxResetDelay) {
       report_violation(Violation::silent_reset, 1, "the {} had no timely reset after {:.6f} s",
                        describe_end(key, role), to_scenario_seconds(peer_end_time));
     }

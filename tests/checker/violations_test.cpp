@@ -319,6 +319,16 @@ TEST_P(ViolationTest, ExcludesStallFromResetDelay) {
   expect_violations({});
 }
 
+TEST_P(ViolationTest, CountsResetThatWaitsForSeveralStalls) {
+  add_record(receiver, 1s, history::ResetRecord{connection});
+  for (const Duration time : {5s, 7s}) {
+    add_record({}, time, history::LifecycleRecord{sender, history::Transition::stalled, 2s},
+               history::kNoRobot);
+  }
+  add_record(sender, 9s, history::ResetRecord{connection});
+  expect_violations({{"silent_reset", 1}});
+}
+
 TEST_P(ViolationTest, StartsResetDelayAtLastPacketOfKilledPeer) {
   add_transition(sender, 1s, history::Transition::killed);
   add_record(receiver, 3s, history::DelayedPacketRecord{receiver.role, 0, 2s});

@@ -101,6 +101,7 @@ TEST_P(FaultyGatewayTest, LosesItsRobotsWithinFiveSecondsAndRegainsThemAfterRepa
   // One robot has tried the gateway again. Others may have moved once, to balance the two that
   // work.
   EXPECT_LE(count_connections(index), connection_count + 1);
+  std::vector<PeerId> balancing_targets;
   for (const TestRobot& robot : fleet.robots) {
     const auto connections = robot.find_events<Connected>();
     const auto is_balancing_move = [&](const auto& previous, const auto& next) {
@@ -110,7 +111,15 @@ TEST_P(FaultyGatewayTest, LosesItsRobotsWithinFiveSecondsAndRegainsThemAfterRepa
     EXPECT_LE(std::inner_product(connections.begin(), connections.end() - 1,
                                  connections.begin() + 1, 0, std::plus{}, is_balancing_move),
               1);
+    if (const auto move = std::ranges::adjacent_find(connections, is_balancing_move);
+        move != connections.end()) {
+      balancing_targets.push_back(std::next(move)->peer);
+    }
   }
+  // Only balancing adds moves, and all of those go in one direction.
+  EXPECT_LE(count_moves(), robot_count + 2 + balancing_targets.size());
+  EXPECT_EQ(std::ranges::adjacent_find(balancing_targets, std::not_equal_to{}),
+            balancing_targets.end());
   EXPECT_LE(count_moves(), robot_count + 2 + (fleet.robots.size() - robot_count) / 4);
   set_fault(index, std::nullopt);
   fleet.run_for(25s);

@@ -130,7 +130,7 @@ def run_reconcile(binary: Path) -> tuple[int, dict[Position, str], dict[CommandI
     resolutions = {}
     command_resolutions: dict[CommandId, str] = {}
     for row in json.loads(result.stdout)["ranges"]:
-        robot = names.get(row["robot"], row["robot"])
+        robot = names.get(row["robot"], row["robot"].rpartition("/")[2])  # Without the role.
         if robot in NODES and not is_operator(robot):
             stream = Stream(robot, row["epoch"], row["direction"] == "up")
             for offset in range(row["count"]):

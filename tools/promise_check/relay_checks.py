@@ -65,6 +65,8 @@ def check_relayed_batch_flags(history: History) -> Iterator[str]:
 
 def check_reconciled_commands(history: History) -> Iterator[str]:
     """The row of an unknown command agrees with what the robot's application has read."""
+    if not history.command_resolutions:
+        yield "no operator has a row, although each run partitions some"
     payload_ids = {delivery.payload_id for delivery in history.deliveries}
     for outcome in history.outcomes:
         result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
