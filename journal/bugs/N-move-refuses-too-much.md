@@ -22,9 +22,12 @@ That drain still refuses 3 to 6 datagrams. Its report arrived after 133 ms, of w
 20 ms to the age bound. So the first datagram cannot be both in provable order and on time. The 13 ms of margins for timers explain the others. They were kept, since a
 datagram that is admitted and then misses is a loss.
 
+A fault history also had one control datagram refused at 24 ms RTT. The report was overdue, so held frames seemed late, and whatever would pass them was refused. A single packet is
+now refused only if that saves such a frame.
+
 ## Test
 
-`PlannedMoveTest.RefusesOnlyWhatCannotWaitForReportOfOldGateway`
+`PlannedMoveTest.RefusesOnlyWhatCannotWaitForReportOfOldGateway`, `HoldAdmissionTest`
 
 ## Cost
 

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/robot/hold_queue.h"
 #include "endpoint/test_fleet.h"
 
 namespace mpdgram::endpoint {
@@ -226,6 +227,23 @@ TEST(MessageHandoverTest, DatagramOvertakesQueuedMessageOnlyOnAnotherChannel) {
   EXPECT_THAT(send_across_move({.channel = 1}), ElementsAre(kMaxMessageSize));
   EXPECT_THAT(send_across_move({.channel = 1, .priority = Priority::high}),
               ElementsAre(kMaxMessageSize));
+}
+
+TEST(HoldAdmissionTest, RefusesControlOnlyIfThatSavesHeldFrame) {
+  const TimePoint now{1s};
+  const std::vector<std::byte> frame(4000);
+  const std::vector<std::byte> control(900);
+  robot::HoldQueue queue;
+  queue.push_batch(now, 0, std::array{Payload{frame}}, {.channel = 1});
+  // At this rate, the frame takes 34 ms and the control datagram 8 ms.
+  const auto can_admit = [&](Duration release_delay) {
+    return queue.can_admit(now + 50ms, std::array{Payload{control}}, {.priority = Priority::high},
+                           now + release_delay, {.bits_per_second = 1'000'000});
+  };
+  EXPECT_TRUE(can_admit(100ms));
+  EXPECT_FALSE(can_admit(112ms));
+  EXPECT_TRUE(can_admit(130ms));
+  EXPECT_FALSE(can_admit(195ms));
 }
 
 TEST(OperatorSearchTest, RobotFindsOnlyOneOfTwelveGatewaysThatItsOperatorReaches) {

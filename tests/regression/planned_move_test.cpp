@@ -1,5 +1,7 @@
 // Planned moves in virtual time. Report fails a test on any violation, such as a move's loss.
 
+#include <sstream>
+
 #include <fmt/format.h>
 
 #include "lab/scenario/loader.h"
@@ -303,6 +305,59 @@ TEST(PlannedMoveTest, ExemptChannelDoesNotOvertakeMessageOfOperator) {
       "100},"
       "{direction = 'down', peer = 'operator', priority = 'low', rate_pps = 1.5, "
       "size_bytes = 200000, lifetime_ms = 2000}");
+}
+
+std::string make_commands(int channel, int lifetime_ms, double rate_pps, int size_bytes = 100) {
+  return fmt::format(
+      "{{direction = 'down', peer = 'operator', channel = {}, lifetime_ms = {}, rate_pps = {}, "
+      "size_bytes = {}}},",
+      channel, lifetime_ms, rate_pps, size_bytes);
+}
+
+TEST(PlannedMoveTest, SmallCommandsWithSeveralLifetimesOnOneChannelAllArrive) {
+  check_driven_moves(make_commands(11, 300, 50) + make_commands(12, 150, 50) +
+                     make_commands(12, 1000, 5));
+}
+
+/// Returns the commands that are accepted and lost in moves at several phases of long messages.
+int count_lost_commands_beside_messages(std::string_view traffic, std::string_view event) {
+  int lost_count = 0;
+  for (int delay_ms = 0; delay_ms < 1000; delay_ms += 125) {
+    const std::string text = fmt::format(R"(duration_s = 8
+gateways = 2
+path = [{{name = "lte", delay_ms = 15, rate_mbps = 4}}]
+operator = [{{name = "driver", delay_ms = 10, rate_mbps = 4}}]
+traffic = [{{direction = "down", peer = "operator", channel = 12, priority = "low", lifetime_ms = 2000, rate_pps = 1, size_bytes = 200000}},
+           {}{}]
+event = [{{at_s = {}, gateway = 0, action = "drain"}}, {}])",
+                                         traffic, kDrivingTraffic, 4 + (delay_ms / 1000.0), event);
+    std::stringstream listing;
+    EXPECT_TRUE(simulate_scenario(
+        scenario::parse_scenario(text, "move.toml").value(),
+        {.thread_count = 1, .listed_robot = 0, .listing_callback = [&](const std::string& lines) {
+           listing << lines;
+         }}));
+    for (std::string line; std::getline(listing, line);) {
+      const bool is_lost = line.find("operator 0: outcome") != std::string::npos &&
+                           line.find("unknown") != std::string::npos && std::stod(line) > 4;
+      lost_count += is_lost ? 1 : 0;
+    }
+  }
+  return lost_count;
+}
+
+TEST(PlannedMoveTest, LossNoticeOfNewGatewayDoesNotEndOldDownlink) {
+  EXPECT_EQ(
+      count_lost_commands_beside_messages(
+          "{peer = 'operator', rate_pps = 500, burst = 10, size_bytes = 100},",
+          "{at_s = 4, until_s = 5.5, operator = 'driver', direction = 'down', loss_percent = 2}"),
+      0);
+}
+
+TEST(PlannedMoveTest, ShortCommandDoesNotFollowMessageToNewGatewayTooEarly) {
+  EXPECT_EQ(count_lost_commands_beside_messages(
+                make_commands(13, 2000, 4, 5000) + make_commands(13, 150, 20), ""),
+            0);
 }
 
 TEST(PlannedMoveTest, DeliversQueuedCommandsThatFitOnePacket) {

@@ -174,7 +174,7 @@ TEST(SearchSeedTest, OperatorsLinkKeepsItsRateInPlannedMove) {
 }
 
 TEST(SearchSeedTest, RateThatJitterHasDistortedLosesNothingAfterMove) {
-  expect_no_failures_with_operators({4'000'140});
+  expect_no_failures_with_operators({4'000'140, 41'001'964});
 }
 
 TEST(SearchSeedTest, EndOfOldDownlinkMayPrecedeConnectedOfNewGateway) {

@@ -70,14 +70,21 @@ bool HoldQueue::can_admit(TimePoint now, Batch batch, const SendOptions& options
   }
   const auto offer = schedule.front();
   std::ranges::sort(schedule);
-  double bit_count = 0;
+  const auto is_on_time = [&](std::size_t byte_count, TimePoint deadline) {
+    return deadline >= start_time &&
+           (rate.bits_per_second == 0 ||
+            8 * static_cast<double>(byte_count) <=
+                to_seconds(deadline - start_time) * static_cast<double>(rate.bits_per_second));
+  };
+  std::size_t total_count = 0;
   return std::ranges::all_of(schedule, [&](const auto& entry) {
     const auto [priority, deadline, byte_count] = entry;
-    bit_count += 8 * static_cast<double>(byte_count);
+    total_count += byte_count;
+    // Refusing one packet cannot save a batch that seems to be late without it too.
     return std::pair{priority, deadline} < std::pair{std::get<0>(offer), std::get<1>(offer)} ||
-           (deadline >= start_time && (rate.bits_per_second == 0 ||
-                                       bit_count <= to_seconds(deadline - start_time) *
-                                                        static_cast<double>(rate.bits_per_second)));
+           is_on_time(total_count, deadline) ||
+           (size.packet_count == 1 && entry > offer &&
+            !is_on_time(total_count - size.byte_count, deadline));
   });
 }
 

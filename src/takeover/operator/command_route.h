@@ -1,6 +1,9 @@
 #pragma once
 
-#include "base/channel_set.h"
+#include <map>
+#include <optional>
+#include <set>
+
 #include "base/rate_limiter.h"
 #include "takeover/operator/link.h"
 
@@ -14,6 +17,11 @@ namespace mpdgram::takeover {
 /// prove that the old gateway has transmitted the last of those.
 class CommandRoute {
  public:
+  struct Selection {
+    Link* link = nullptr;
+    bool is_long = false;  ///< The batch may outlive later commands on its way.
+  };
+
   /// Changes the link at once.
   void set_link(Link& link);
   /// Has update_link change to `link`. In a planned move, it waits for a BarrierAnswer while the
@@ -27,12 +35,11 @@ class CommandRoute {
   /// true if that is a change.
   bool set_limited(bool is_limited) { return std::exchange(is_limited_, is_limited) != is_limited; }
   [[nodiscard]] bool is_limited() const { return is_limited_; }
-  /// Returns false if that limit refuses `batch`.
-  [[nodiscard]] bool admit_batch(Batch batch, const SendOptions& options);
-  /// Returns the link for a batch with the application's `options`.
-  [[nodiscard]] Link& select_link(const SendOptions& options) const;
-  /// Notes that `link` has accepted that batch, which ends the first `command_count` commands.
-  void record_batch(const Link& link, const SendOptions& options, std::uint64_t command_count);
+  /// Returns the link for a batch with the application's `options`. Returns nothing if that limit
+  /// refuses it, or if it must take the new link and could not wait for the old one.
+  [[nodiscard]] std::optional<Selection> select_link(Batch batch, const SendOptions& options);
+  /// Notes that the link has accepted that batch, which ends the first `command_count` commands.
+  void record_batch(Selection selection, const SendOptions& options, std::uint64_t command_count);
   void handle_answer(const Link& link, const BarrierAnswer& answer);
 
   /// Returns true while a change of the link is pending.
@@ -55,8 +62,13 @@ class CommandRoute {
   struct Route {
     Link* link = nullptr;
     LongBatch long_batch;
-    ChannelSet used_channels;
+    std::set<std::uint16_t> used_subchannels;
   };
+
+  /// Returns true if the current link may carry a batch that outlives a command which is sent now.
+  [[nodiscard]] bool has_long_batch() const;
+  /// Returns true if `batch` is within the amounts that need no barrier, and then counts it.
+  [[nodiscard]] bool charge_small_batch(Batch batch, const SendOptions& options);
 
   Route current_;
   Route next_;
@@ -64,6 +76,7 @@ class CommandRoute {
   bool is_limited_ = false;
   RateLimiter byte_limiter_;
   Duration min_lifetime_ = kDefaultLifetime;
+  std::map<std::uint16_t, Duration> min_lifetimes_;  ///< By get_command_subchannel.
 };
 
 }  // namespace mpdgram::takeover

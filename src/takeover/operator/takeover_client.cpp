@@ -387,7 +387,8 @@ void TakeoverClient::handle_tick(TimePoint now) {
     is_robot_reachable_ = false;
     events_.set_reachability(false);
   }
-  if (route_.is_limited()) {  // The limit may admit more now, and the robot may never end it.
+  // The route may admit more now, and the robot may never end its limit.
+  if (route_.is_limited() || route_.is_changing()) {
     unblock_senders();
   }
   receiver_.expire_messages(now);
@@ -432,13 +433,13 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
   SendOptions link_options = options;
   link_options.channel = kControlChannel;
   link_options.subchannel = get_command_subchannel(options.channel, options.subchannel);
-  const Link& link = route_.select_link(options);
   SendResult result = tl::unexpected{Refusal{RefusalReason::would_block}};
   // The endpoint's limit includes more room than the header of a Command takes.
   if (std::ranges::any_of(batch,
                           [](Payload payload) { return payload.size() > kMaxMessageSize; })) {
     result = refuse_commands(batch, RefusalReason::too_large);
-  } else if (route_.admit_batch(batch, options)) {
+  } else if (const auto selection = route_.select_link(batch, options)) {
+    const Link& link = *selection->link;
     // A command could pass the queued request, but not a copy of it on its own subchannel.
     // With a higher priority than the commands, the copy would displace a long one.
     if (is_preempting && link.endpoint.has_queued_datagrams() &&
@@ -446,13 +447,14 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
       send_requests(&link, link_options.subchannel, options.priority);
     }
     result = link.endpoint.send_batch(payloads, link_options);
+    if (result) {
+      commands_.add_commands(link, *result, batch.size(), options);
+      route_.record_batch(*selection, options, commands_.get_command_count());
+    }
   }
   monitor_.count_offered(Direction::commands, batch.size());
   monitor_.set_command_lifetime(options.lifetime);
-  if (result) {
-    commands_.add_commands(link, *result, batch.size(), options);
-    route_.record_batch(link, options, commands_.get_command_count());
-  } else {
+  if (!result) {
     monitor_.count_missed(Direction::commands, batch.size());
     attribute_refusal(result.error().reason, batch.size());
   }

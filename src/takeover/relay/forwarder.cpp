@@ -105,11 +105,12 @@ void Forwarder::handle_loss(const LossNotice& notice) {
     for (; entry != last && extends_loss(entry->second); ++entry) {
       ++loss.count;
     }
-    send_message(source, loss, kNoticeSendOptions);
+    send_notice(source, loss);
   }
 }
 
 void Forwarder::expire_receipts(TimePoint now) {
+  std::erase_if(arrival_end_times_, [now](const auto& entry) { return entry.second <= now; });
   while (!held_receipts_.empty() && held_receipts_.begin()->second.expiry <= now) {
     auto node = held_receipts_.extract(held_receipts_.begin());
     if (HeldReceipt& held = node.mapped(); held.receipt.is_pending()) {
@@ -149,6 +150,14 @@ std::optional<RefusalReason> Forwarder::send_batch(PeerId peer,
 bool Forwarder::send_message(PeerId peer, const ControlMessage& message,
                              const SendOptions& options) {
   return gateway_.send(peer, encode_control_message(message), options).has_value();
+}
+
+bool Forwarder::send_notice(PeerId peer, const ControlMessage& notice) {
+  SendOptions options = kNoticeSendOptions;
+  if (arrival_end_times_.contains(peer)) {
+    options.lifetime = kMaxLifetime;
+  }
+  return send_message(peer, notice, options);
 }
 
 void Forwarder::discard_batch(const RelayBatch& batch) {

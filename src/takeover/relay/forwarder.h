@@ -49,6 +49,11 @@ class Forwarder {
   /// Returns true if `message` is accepted.
   bool send_message(PeerId peer, const ControlMessage& message,
                     const SendOptions& options = kControlSendOptions);
+  /// Sends a RelayedGap or a RelayedLoss.
+  bool send_notice(PeerId peer, const ControlMessage& notice);
+  /// Until `time`, `robot` may still receive from its previous gateway. It stops that before a
+  /// datagram from here expires, so notices get the longest lifetime.
+  void set_arrival_end_time(PeerId robot, TimePoint time) { arrival_end_times_[robot] = time; }
   /// Makes the datagrams of `batch` a gap of their first leg.
   void discard_batch(const RelayBatch& batch);
   /// Passes on the outcome or loss hint in `event`, if it concerns relayed datagrams. Returns the
@@ -85,6 +90,7 @@ class Forwarder {
   std::map<SendToken, HeldReceipt> held_receipts_;
   /// The empty receipts of datagrams that were settled as unknown before their Settlement.
   std::map<SendToken, HeldReceipt> expired_receipts_;
+  std::map<PeerId, TimePoint> arrival_end_times_;
   SendToken next_token_;
 };
 

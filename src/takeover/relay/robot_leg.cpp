@@ -382,6 +382,9 @@ bool RobotLeg::apply_status(TimePoint send_time, const LeaseStatus& status) {
   }
   proof_ = {status.identity.instance, status.session};
   arrival_end_time_ = status.previous_epoch != 0 ? now + kArrivalTimeout : TimePoint::min();
+  if (status.previous_epoch != 0) {
+    forwarder_.set_arrival_end_time(peer_, arrival_end_time_);
+  }
   exempt_channels_ = make_channel_set(status.exempt_channels);
   lease_.apply_status(send_time, status);
   apply_holder_request();
@@ -426,9 +429,9 @@ void RobotLeg::post_drops(const OperatorRoute& route, MissCause cause, std::uint
 }
 
 void RobotLeg::send_pending_gap() {
-  if (const TimePoint now = gateway_.get_time();
-      has_pending_gap_ && gap_limiter_.has_token(now, kGapLimit) &&
-      forwarder_.send_message(peer_, RelayedGap{}, kNoticeSendOptions)) {
+  if (const TimePoint now = gateway_.get_time(); has_pending_gap_ &&
+                                                 gap_limiter_.has_token(now, kGapLimit) &&
+                                                 forwarder_.send_notice(peer_, RelayedGap{})) {
     gap_limiter_.charge_tokens(now, kGapLimit, 1);
     has_pending_gap_ = false;
   }
