@@ -25,13 +25,8 @@ CARRIERS = {
     "lte-a": """
         path = [{name = "lte-a", delay_ms = 5, via = ["tower"]}]
         bottleneck = [{name = "tower", rate_mbps = 10}]
-        """ + "".join(f"""
-        [[event]]
-        at_s = {second}
-        until_s = {second + 0.4}
-        bottleneck = "tower"
-        cross_traffic_mbps = 12
-        """ for second in range(90)),
+        event = [{at_s = 0, bottleneck = "tower", bulk_flows = 2}]
+        """,
     "lte-b": """
         path = [{name = "lte-b", delay_ms = 5}]
         event = [{at_s = 0, path = "lte-b", loss_percent = 25}]
