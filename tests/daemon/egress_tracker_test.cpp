@@ -771,6 +771,15 @@ TEST(SocketChecksTest, SendWithoutCheckNeedsOneNearIt) {
   EXPECT_EQ(checks.get_entry_time(kStart + 1s, 10ms), kStart + 800ms);
 }
 
+TEST(SocketChecksTest, LastSendsOfStreamAreUnknownIfRuleIsAddedAfterLastCheck) {
+  SocketChecks checks;
+  checks.add_growth(kStart);
+  expect_known_issue(
+      "A rule behind the loopback device diverts datagrams unnoticed",
+      checks.prove_no_diversion(kStart + 1s, kStart + 100ms, kStart) != Proof::complete,
+      "the earlier check stands for the send");
+}
+
 TEST(ReceiverGroupTest, DropDuringListingAffectsSendDuringIt) {
   ReceiverGroup group;
   const std::array members{ListedSocket{.sample = {.cookie = 1, .drop_count = 1}}};
