@@ -14,13 +14,15 @@ The driver took the block to be unaware of the failure unless one of its waits h
 
 ## Fix
 
-The driver cancels only the `await` at which the block was when the failure occurred. While any other task waits somewhere new, it defers that for up to 2 s,
-because a cancellation propagates to awaited tasks. Checking only whether the block has resumed would never end a polling loop.
+The driver cancels only after 2 s, and not at all if a wait has raised the failure and the block has left its `await` since.
+
+A first version cancelled at once if no task had left its `await`, and never if the block had. A second tester showed that this hangs
+a loop with two waits, and cuts off an async generator, whose position is not visible.
 
 ## Test
 
-`test_exception_in_event_handler_interrupts_no_cleanup` and `test_exception_in_event_handler_ends_polling_loop`.
+`test_exception_in_event_handler_*` in `tests/python/test_async_driver.py`.
 
 ## Cost
 
-A block that awaits something else can end 2 s later.
+A block that awaits something else ends 2 s later.

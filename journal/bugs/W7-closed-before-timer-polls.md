@@ -22,4 +22,4 @@ If it has ever polled, the calls must be 250 ms apart. Waiting without limit wou
 
 ## Cost
 
-Such programs, and Python's `close`, end 250 ms later.
+Such programs end 250 ms later, and so does Python's `close` if another thread polled last.

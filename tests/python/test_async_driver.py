@@ -130,7 +130,7 @@ async def test_exception_in_event_handler_interrupts_no_cleanup(
 
 @run_in_event_loop
 async def test_exception_in_event_handler_ends_polling_loop(pair):
-    deadline = time.monotonic() + 5
+    deadline = time.monotonic() + 10
     with pytest.raises(ZeroDivisionError):
         async with mpdgram.AsyncDriver(pair.gateway, on_event=lambda event: 1 / 0) as driver:
             receiver = asyncio.create_task(driver.receive())
@@ -139,6 +139,37 @@ async def test_exception_in_event_handler_ends_polling_loop(pair):
                 await asyncio.sleep(0.001)
     assert time.monotonic() < deadline
     assert isinstance(receiver.exception(), ZeroDivisionError)
+
+
+@run_in_event_loop
+async def test_exception_in_event_handler_ends_a_later_wait(pair):
+    deadline = time.monotonic() + 10
+    with pytest.raises(ZeroDivisionError):
+        async with mpdgram.AsyncDriver(pair.gateway, on_event=lambda event: 1 / 0):
+            pair.robot.abort()
+            while not pair.gateway.is_closed:
+                await asyncio.sleep(0.001)
+            await asyncio.sleep(10)
+    assert time.monotonic() < deadline
+
+
+@run_in_event_loop
+async def test_exception_in_event_handler_interrupts_no_cleanup_of_generator(pair):
+    record_end_of_cleanup = mock.Mock()
+
+    async def read_commands(driver):
+        try:
+            yield await asyncio.wait_for(driver.receive(), TIMEOUT_S)
+        finally:
+            await asyncio.sleep(0.1)
+            record_end_of_cleanup()
+
+    with pytest.raises(ZeroDivisionError):
+        async with mpdgram.AsyncDriver(pair.gateway, on_event=lambda event: 1 / 0) as driver:
+            pair.robot.abort()
+            async for _ in read_commands(driver):
+                pass
+    record_end_of_cleanup.assert_called_once()
 
 
 @run_in_event_loop

@@ -7,6 +7,7 @@ import socket
 import threading
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -99,6 +100,14 @@ def test_is_closed_waits_for_application_that_polls_less_often(pair: LoopbackPai
         pair.robot.process(0.01)
         assert time.monotonic() < deadline + TIMEOUT_S
     assert time.monotonic() > deadline
+
+
+def test_close_does_not_wait_for_the_polls_of_its_own_thread(pair: LoopbackPair) -> None:
+    pair.robot.poll_event()
+    pair.gateway.abort()
+    with mock.patch.object(pair.robot, "process", wraps=pair.robot.process) as process:
+        pair.robot.close()
+    assert process.call_count < 50
 
 
 def test_is_closed_only_after_the_last_event(pair):

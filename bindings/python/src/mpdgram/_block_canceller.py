@@ -1,12 +1,12 @@
-"""Ends the wait of an `async with` block without interrupting a cleanup."""
+"""Ends the wait of an `async with` block that has not noticed a failure."""
 
 import asyncio
 import sys
 from typing import Any
 
-_CHECK_INTERVAL = 0.01
-# Other tasks may be unrelated to the block, so they defer the cancellation only this often.
-_MAX_DEFERRAL_COUNT = 200
+# The time in seconds for a cleanup, such as stopping the motors, that a ClosedError has started or
+# that runs in a task which the block awaits.
+_CLEANUP_TIMEOUT = 2
 
 
 def _get_await_position(task: asyncio.Task[Any]) -> list[tuple[object, int]]:
@@ -19,23 +19,21 @@ def _get_await_position(task: asyncio.Task[Any]) -> list[tuple[object, int]]:
     return position
 
 
-def _get_await_positions() -> dict[asyncio.Task[Any], object]:
-    return {task: _get_await_position(task) for task in asyncio.all_tasks()}
-
-
 class BlockCanceller:
-    """Cancels `task` when it waits where it did at the construction, the time of a failure.
-
-    A task that waits elsewhere may have noticed the failure, and be stopping the motors in a
-    `finally` clause. That also applies to the other tasks, to which a cancellation can propagate.
-    """
+    """Cancels `task` after _CLEANUP_TIMEOUT, unless the failure has reached it."""
 
     def __init__(self, task: asyncio.Task[Any]) -> None:
         self._task = task
-        self._initial_positions = self._positions = _get_await_positions()
-        self._check_count = 0
+        self._initial_position = _get_await_position(task)
+        self._is_failure_raised = False
         self._has_cancelled = False
-        self._timer = task.get_loop().call_later(_CHECK_INTERVAL, self._check_tasks)
+        self._timer = task.get_loop().call_later(_CLEANUP_TIMEOUT, self._cancel_task)
+
+    def record_raised_failure(self) -> None:
+        """Call it in each task that gets the failure from a waiting call."""
+        self._is_failure_raised = True
+        if asyncio.current_task() is self._task:
+            self._timer.cancel()
 
     def withdraw_cancellation(self) -> None:
         """Call it when the block exits."""
@@ -43,15 +41,7 @@ class BlockCanceller:
         if sys.version_info >= (3, 11) and self._has_cancelled:
             self._task.uncancel()
 
-    def _check_tasks(self) -> None:
-        previous_positions, self._positions = self._positions, _get_await_positions()
-        self._check_count += 1
-        moved_tasks = [task for task, position in self._positions.items()
-                       if position != self._initial_positions.get(task)]
-        # The result of a task that has just ended may not have reached the block yet.
-        is_settled = not moved_tasks and self._positions == previous_positions
-        is_overdue = self._check_count > _MAX_DEFERRAL_COUNT
-        if is_settled or (is_overdue and self._task not in moved_tasks):
+    def _cancel_task(self) -> None:
+        # If another task has passed the failure on, as in asyncio.wait_for, the block has moved.
+        if not self._is_failure_raised or _get_await_position(self._task) == self._initial_position:
             self._has_cancelled = self._task.cancel()
-        else:
-            self._timer = self._task.get_loop().call_later(_CHECK_INTERVAL, self._check_tasks)

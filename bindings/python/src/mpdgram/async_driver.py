@@ -120,6 +120,8 @@ class AsyncDriver:
             waiter = self._loop.create_future()
             self._waiters.append(waiter)
             await waiter
+        if self._canceller is not None:
+            self._canceller.record_raised_failure()
         raise self._failure
 
     async def _abort_in_thread(self) -> None:

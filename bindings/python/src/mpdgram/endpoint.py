@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import threading
 import time
 import weakref
 from collections.abc import Callable
@@ -50,6 +51,7 @@ class Endpoint:
         weakref.finalize(self, self._handle.release, detaches_child=False).atexit = False
         self._shutdown_callbacks: list[Callable[[], object]] = []
         self._is_closing = False
+        self._polling_thread_id: int | None = None
         self._datagram = structs.mpdgram_datagram(struct_size=sizeof(structs.mpdgram_datagram))
         self._event = structs.mpdgram_event(struct_size=sizeof(structs.mpdgram_event))
         # The library lends memory until the next such call, which a signal handler must not make.
@@ -102,6 +104,7 @@ class Endpoint:
 
     def poll_event(self) -> Event | None:
         """Return the next event, or None. Does not block."""
+        self._polling_thread_id = threading.get_ident()
         event: Event | None = self._handle.run_call(
             self._take_output, library.mpdgram_poll_event, self._event, decode_event
         )
@@ -145,6 +148,7 @@ class Endpoint:
                     self.start_shutdown()
                     while not self.is_closed:
                         self.process()
+                        self._discard_unpolled_events()
                         time.sleep(PROCESS_INTERVAL)
         finally:
             self.abort()
@@ -161,6 +165,12 @@ class Endpoint:
     def _run_shutdown_callbacks(self) -> None:
         for callback in self._shutdown_callbacks:
             callback()
+
+    def _discard_unpolled_events(self) -> None:
+        """Keep a shutdown from waiting for the polls of the thread that it blocks."""
+        if self._polling_thread_id == threading.get_ident() and not self._is_taking_output:
+            while self.poll_event() is not None:
+                pass
 
     def _end_waits_if_closed(self) -> None:
         if self._is_closing and self.is_closed:
