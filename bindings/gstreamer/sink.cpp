@@ -120,6 +120,18 @@ Duration Sink::update_paused_duration(GstBuffer* buffer) {
   return time ? pauses_.get_paused_duration_since(*time) : Duration::zero();
 }
 
+Sink::FrameAge Sink::update_frame_age(GstBuffer* buffer, Duration paused_duration) {
+  Duration age = get_buffer_age(element_, buffer);
+  if (age < Duration::zero() && !is_upstream_live(element_)) {
+    age = Duration::zero();
+  }
+  age += paused_duration;
+  const Duration usual_age = delay_estimator_.update_delay(age);
+  // Live timestamps that are usually ahead of the clock still show an unusual delay.
+  const Duration lead = std::max(-usual_age, Duration::zero());
+  return {age + lead, usual_age + lead};
+}
+
 GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
   GstMapInfo map;
   if (gst_buffer_map(buffer, &map, GST_MAP_READ) == FALSE) {
@@ -132,9 +144,7 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
               : FrameDependencies{!GST_BUFFER_FLAG_IS_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT)};
   dependencies.is_keyframe &= !dependencies.lacks_parameter_sets;
   const Duration paused_duration = update_paused_duration(buffer);
-  const Duration age =
-      std::max(get_buffer_age(element_, buffer), Duration::zero()) + paused_duration;
-  const Duration usual_age = delay_estimator_.update_delay(age);
+  const auto [age, usual_age] = update_frame_age(buffer, paused_duration);
   const bool is_stale =
       usual_age - lag_meter_.get_lag() > std::max(kLongPipelineDelay, settings_.lifetime);
   const FrameMessage message{

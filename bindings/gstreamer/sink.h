@@ -49,12 +49,18 @@ class Sink {
   void handle_flush();
 
  private:
+  struct FrameAge {
+    Duration actual;
+    Duration usual;
+  };
+
   void configure_encoder(const EncoderControl& encoder) const;
   void attach_encoder();
   /// Requires the lock.
   void follow_bitrate_limit();
   /// Returns for how long `buffer` has waited in a paused live pipeline.
   [[nodiscard]] Duration update_paused_duration(GstBuffer* buffer);
+  [[nodiscard]] FrameAge update_frame_age(GstBuffer* buffer, Duration paused_duration);
   [[nodiscard]] bool expects_input() const;
   [[nodiscard]] std::uint64_t get_max_bitrate(const EncoderControl* encoder) const;
   void run_feedback_loop(const std::stop_token& stop_token);

@@ -14,11 +14,12 @@ The sink took a frame whose timestamp is ahead of the clock for that of a file. 
 
 ## Fix
 
-The sink asks whether its source is live.
+The sink asks whether its source is live. A second tester then saw a backlog arrive 600 ms old, because negative ages were clamped to 0 before the
+estimate of the usual delay. The estimate now includes the lead.
 
 ## Test
 
-`test_live_frame_ahead_of_the_clock_does_not_wait`.
+`test_live_frame_ahead_of_the_clock_does_not_wait` and `test_delayed_live_frame_ahead_of_the_clock_is_dropped`.
 
 ## Cost
 

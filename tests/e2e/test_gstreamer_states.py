@@ -61,6 +61,27 @@ def test_live_frame_ahead_of_the_clock_does_not_wait(link, pipelines):
     receiver.wait_for_frames(45)
 
 
+def test_delayed_live_frame_ahead_of_the_clock_is_dropped(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(link.robot)
+    sender.wait_for_frames(1)
+    encoder = sender.get_element("encoder")
+    encoder.get_static_pad("sink").get_peer().set_offset(600 * Gst.SECOND)
+    receiver.wait_for_frames(20)
+    delayed_indices = []
+
+    def delay_frame(*_):
+        delayed_indices.append(len(sender.frames))
+        time.sleep(1.5)
+        return Gst.PadProbeReturn.REMOVE
+
+    encoder.get_static_pad("src").add_probe(Gst.PadProbeType.BUFFER, delay_frame)
+    wait_until(lambda: delayed_indices, "the delay")
+    receiver.wait_for_frames(40)
+    checksum = sender.frames[delayed_indices[0]].checksum
+    assert checksum not in [frame.checksum for frame in list(receiver.frames)]
+
+
 def test_keyframe_follows_a_flush_of_the_viewer(link, pipelines):
     receiver = pipelines.start_receiver(link.gateway)
     pipelines.start_sender(link.robot)
