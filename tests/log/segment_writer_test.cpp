@@ -44,6 +44,20 @@ TEST_F(SegmentWriterTest, ContinuesEachWorkersNumberingAfterRestart) {
   EXPECT_THAT(names, ElementsAre(SegmentName{0, 0}, SegmentName{0, 1}, SegmentName{1, 0}));
 }
 
+TEST_F(SegmentWriterTest, RotatedSegmentGetsNoTrailerUntilItHasSuccessor) {
+  config.max_segment_size = 1;
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  const auto segment = list_segments().at(0);
+  const auto temporary_path = segment.parent_path() / ".000.tmp";
+  create_directory(temporary_path);
+  ASSERT_FALSE(writer.commit_batch({}, make_delivery_batch(1)));
+  EXPECT_EQ(inspect_segment(segment)->end, std::nullopt);
+  remove(temporary_path);
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(2)));
+  EXPECT_EQ(inspect_segment(segment)->end, SegmentEnd::finished);
+}
+
 TEST_F(SegmentWriterTest, RecoversFromFullDiskThatLostTheOpenedRecord) {
   SegmentWriter writer{config};
   std::optional<FileSizeLimit> limit{std::in_place, 50};

@@ -40,8 +40,14 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
   if (segment_ && needs_rotation()) {
     // Without a durable trailer, its open connections would seem to have ended in a crash.
     segment_->needs_durable_trailer = true;
+    // An intact segment's trailer waits for the next segment, so that a crash until then shows.
+    const bool is_intact = segment_->file.has_path() && !segment_->file.is_overwritten();
     end_segment();
-    finish_segments();
+    if (is_intact) {
+      previous_file_.reset();
+    } else {
+      finish_segments();
+    }
   }
   for (Segment& segment : unfinished_segments_) {
     (void)segment.file.release_if_unlinked();
