@@ -41,3 +41,7 @@ writes on ext4 rose from 0.44 to 0.52 GB per day, and with `data=journal` from 0
 These records would also fill the backlog of a stalled disk sooner, so a full backlog first merges them (`LogWriterTest.FullBacklogFirstLosesOnlySendIdsOfClients`).
 The rows of UDP channels have no
 `first_send_id`. A client whose records are all missing from the inputs cannot make an identifier ambiguous.
+
+That stays open. A model showed it with a second client that first sent 50 ms before the daemon's crash: up to 11 of its identifiers named the first client's rows. The logs are then the same as if
+the first client had sent those datagrams, so the only remedy would empty every identifier of a crashed sole client, which release 0.3.0 gave.
+Expected to fail: `SendIdTranslatorTest.OmitsIdentifiersOfClientThatNoCommitHas`.

@@ -17,6 +17,9 @@ Refusals were likewise matched with that record only within one segment.
 
 A pass also reads each segment of its connections that has such records. Refusals are also matched with those of the previous segment, if a connection continues from it.
 
+A model that tested this fix paused the operator, whose connection then closed before the new segment began: 14 to 38 commands had no row. A client's identifiers are unique in
+a takeover, so its records now apply to all segments of that takeover (`CommandsHaveRowsAlthoughTheirRecordFollowsCloseAndRotation`).
+
 ## Test
 
 `ReconcilerTest.CommandsHaveRowsAlthoughSegmentsSeparateTheirRecords`

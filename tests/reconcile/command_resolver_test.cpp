@@ -1,3 +1,4 @@
+#include "base/logged_send_id.h"
 #include "reconcile/reconciler_fixture.h"
 
 namespace mpdgram::reconcile {
@@ -47,7 +48,7 @@ TEST_F(PendingCommandTest, AreOnlyReceivedAfterEndOfSnapshot) {
               testing::ElementsAre("0-9 received", "1003-1007 received"));
   EXPECT_THAT(open_ends, testing::IsEmpty());
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-9 delivered", "1003-1007 delivered"));
-  EXPECT_THAT(open_ends, testing::ElementsAre("9- indeterminate", "1007- indeterminate"));
+  EXPECT_THAT(open_ends, testing::ElementsAre("1007- indeterminate"));
 }
 
 TEST_F(ReconcilerTest, UnknownCommandThatWasNeverTransmittedIsNotDelivered) {
@@ -72,6 +73,47 @@ TEST_F(ReconcilerTest, CommandsHaveRowsAlthoughSegmentsSeparateTheirRecords) {
   EXPECT_THAT(resolve_ranges(),
               testing::UnorderedElementsAre("1000-1002 indeterminate", "1002-1005 not_delivered"));
   EXPECT_EQ(log_index.segments.size(), 3);
+}
+
+EventRecord make_pending_record(const PendingCommands& commands) {
+  EventRecord record = encode_pending_commands(commands);
+  record.connection_id = kOpened.connection_id;
+  return record;
+}
+
+TEST_F(ReconcilerTest, CommandsHaveRowsAlthoughTheirRecordFollowsCloseAndRotation) {
+  const SendId logged_id = encode_logged_send_id({2, 0});
+  // The first takeover has the same send identifiers.
+  for (const std::uint64_t start : {std::uint64_t{1} << 40U, std::uint64_t{1000}}) {
+    ++opened.epoch;
+    log::SegmentWriter writer{make_rotating_config(Role::robot)};
+    ASSERT_TRUE(writer.commit_batch(
+        {}, {.opened = {opened},
+             .ranges = {make_range(RangeKind::sent, 0, 2, std::uint64_t{logged_id})},
+             .closed = {{opened.connection_id}},
+             .events = {make_pending_record({start, 1, start + 2, 0})}}));
+    if (start == 1000) {
+      ASSERT_TRUE(writer.commit_batch(
+          {}, {.events = {encode_command_range({1, start, 50, 2, logged_id})}}));
+    }
+  }
+  EXPECT_THAT(resolve_ranges(),
+              testing::ElementsAre("0-2 indeterminate", "1000-1002 indeterminate"));
+}
+
+TEST_F(ReconcilerTest, CommandsOfPreviousLinkHaveRowsIfCrashFollowsFailover) {
+  for (const std::uint64_t first_pending : {1002U, 1008U}) {
+    const auto state_directory = directory.get_path() / fmt::format("gateway-{}", first_pending);
+    opened.gateway_key.bytes[0] = static_cast<std::byte>(first_pending);
+    ASSERT_TRUE(
+        log::SegmentWriter({.state_directory = state_directory, .role = Role::robot})
+            .commit_batch({}, {.opened = {opened},
+                               .events = {make_pending_record({1000, 1, first_pending, 2})}}));
+    const auto path = log::find_segments(state_directory)->back();
+    resize_file(path, file_size(path) - log::kSegmentTrailerSize);
+  }
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("1002-1010 indeterminate"));
+  EXPECT_THAT(open_ends, testing::ElementsAre("1010- indeterminate"));
 }
 
 }  // namespace

@@ -46,6 +46,27 @@ TEST_F(OpenEndTest, ExplainsConnectionThatOnlyReceiverHasLogged) {
               testing::UnorderedElementsAre("0-3 delivered", "0-5 indeterminate"));
 }
 
+TEST_F(OpenEndTest, CountsNoDatagramOfArchivedSegments) {
+  remove(write_segment(Role::robot, {make_range(RangeKind::sent, 0, 500)}));
+  opened.is_repeated = true;
+  const auto path = write_segment(Role::robot, {});
+  resize_file(path, file_size(path) - log::kSegmentTrailerSize);
+  write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 100)},
+                {{kOpened.connection_id, ResetReason::timeout, 500}});
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-100 received"));
+  EXPECT_THAT(open_ends, testing::ElementsAre("500- not_delivered"));
+}
+
+TEST_F(OpenEndTest, FollowsCrashBetweenTwoSegmentsOnceSenderHasRestarted) {
+  write_segment(Role::robot, {make_range(RangeKind::sent, 0, 5)});
+  resolve_ranges();
+  EXPECT_THAT(open_ends, testing::IsEmpty());
+  ++opened.epoch;
+  write_segment(Role::robot, {}, {{kOpened.connection_id}});
+  resolve_ranges();
+  EXPECT_THAT(open_ends, testing::ElementsAre("5- indeterminate"));
+}
+
 TEST_F(OpenEndTest, IsAbsentIfSenderClosedBeforeItsCrash) {
   write_crashed_log({{kOpened.connection_id}});
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-5 indeterminate"));

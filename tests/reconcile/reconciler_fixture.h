@@ -56,6 +56,7 @@ class ReconcilerTest : public testing::Test {
     std::vector<std::string> descriptions;
     const auto add_finding = [&](const Finding& finding) {
       if (finding.range.count == 0) {
+        expect_no_later_finding(finding);
         open_ends.push_back(fmt::format("{}- {}", finding.range.first_sequence,
                                         to_string(finding.range.resolution)));
         return;
@@ -67,6 +68,14 @@ class ReconcilerTest : public testing::Test {
     };
     counts = reconcile_logs(log_index, options, add_finding);
     return descriptions;
+  }
+
+  void expect_no_later_finding(const Finding& open_end) const {
+    for (const auto& [connection, names, sender, range] : findings) {
+      if (connection == open_end.connection && sender == open_end.sender) {
+        EXPECT_LE(range.first_sequence + range.count, open_end.range.first_sequence);
+      }
+    }
   }
 
   TemporaryDirectory directory;

@@ -1,6 +1,7 @@
 #include <random>
 
 #include "base/logged_send_id.h"
+#include "known_issues/expected_failure.h"
 #include "reconcile/reconciler_fixture.h"
 
 namespace mpdgram::reconcile {
@@ -45,6 +46,16 @@ TEST_F(SendIdTranslatorTest, OmitsIdentifiersThatAnotherClientMayHaveUsedAfterLa
 TEST_F(SendIdTranslatorTest, KeepsIdentifiersOfOnlyClientWithoutLastRecord) {
   write_segment(Role::robot, {make_sent_range({}, 0, 10), make_sent_range({2, 4}, 10, 13)});
   EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+10 none", "10+3 4"));
+}
+
+// Another client has sent the datagrams 10 to 13 as its 0 to 3, after the last commit.
+TEST_F(SendIdTranslatorTest, OmitsIdentifiersOfClientThatNoCommitHas) {
+  write_segment(Role::robot, {make_sent_range({2, 0}, 0, 10)});
+  write_segment(Role::gateway,
+                {make_range(RangeKind::gap, 0, 10), make_range(RangeKind::delivered, 10, 13)});
+  const std::string first_row = list_send_ids().at(0);
+  expect_known_issue("A send identifier can name another client's datagram", first_row != "0+10 0",
+                     first_row);
 }
 
 TEST_F(SendIdTranslatorTest, ComparesAllTakeoversOfOperator) {

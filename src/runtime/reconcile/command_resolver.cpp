@@ -8,6 +8,19 @@ namespace {
 /// More than an operator sends after its last commit.
 constexpr std::uint64_t kMaxUnloggedCount = std::uint64_t{1} << 24U;
 
+/// Each link has its own log, so a crash may have lost the CommandRange of one that was left less
+/// than an outcome's timeout and a commit ago. Extends `range` to that link's pending commands.
+void add_commands_of_recent_links(const TakeoverIndex& takeover, ResolvedRange& range) {
+  constexpr std::chrono::seconds kMaxRecordDelay{6};
+  for (const auto& [directory, link] : takeover.links) {
+    const auto& [first_sequence, time] = link;
+    if (first_sequence < range.first_sequence && time + kMaxRecordDelay > takeover.time) {
+      range.count += range.first_sequence - first_sequence;
+      range.first_sequence = first_sequence;
+    }
+  }
+}
+
 }  // namespace
 
 CommandResolver::CommandResolver(const SegmentIndex& log_index, const Coverage& coverage,
@@ -24,6 +37,7 @@ CommandResolver::CommandResolver(const SegmentIndex& log_index, const Coverage& 
         finding.range.resolution = Resolution::received;
       }
       if (coverage.ends_in_crash(*takeover.connection, Role::robot)) {
+        add_commands_of_recent_links(takeover, finding.range);
         crashed_takeovers_.insert(finding.range.first_sequence);
       }
       pending_sequences_ += get_interval(finding, kMaxUnloggedCount);

@@ -221,7 +221,8 @@ SequenceInterval Coverage::get_unlogged_sends(const ConnectionKey& key, Role sen
       !logs_with_holes_.contains({sender, sender_key})) {
     return {0, outlasts_log(key, sender) ? logged_end : log::kSequenceLimit};
   }
-  if (appearances.empty() || states_[appearances.back().segment_index].tail != Tail::crashed) {
+  if (appearances.empty() || states_[appearances.back().segment_index].tail != Tail::crashed ||
+      !has_last_logged_send(key, sender)) {
     return {};
   }
   return {logged_end, log::kSequenceLimit};
@@ -274,6 +275,39 @@ bool Coverage::ends_in_crash(const ConnectionKey& key, Role writer) const {
   return is_logged
              ? states_[index].tail == Tail::crashed || file.end == log::SegmentEnd::interrupted
              : is_lost_in_crash(make_epoch_key(key, writer));
+}
+
+bool Coverage::has_open_end(const ConnectionKey& key, Role sender) const {
+  const ConnectionIndex& connection = log_index_.connections.at(key);
+  const std::vector<Appearance>& appearances = connection.appearances[sender];
+  const auto has_takeover = [this](const Appearance& appearance) {
+    return log_index_.takeover_starts.contains(appearance.segment_index);
+  };
+  if (connection.reset_reasons[sender] || std::ranges::any_of(appearances, has_takeover) ||
+      (sender == Role::robot && operator_keys_.contains(key.robot_key))) {
+    return false;
+  }
+  if (appearances.empty() || states_[appearances.back().segment_index].tail != Tail::finished) {
+    return ends_in_crash(key, sender);
+  }
+  // The next segment lacks the connection, so its end was lost before that began.
+  return log_index_.segments[appearances.back().segment_index].file.header->version >=
+             kTransmissionTableVersion &&
+         !logs_with_holes_.contains({sender, key.get_key(sender)}) && !outlasts_log(key, sender);
+}
+
+bool Coverage::has_last_logged_send(const ConnectionKey& key, Role sender) const {
+  const std::vector<Appearance>& appearances = log_index_.connections.at(key).appearances[sender];
+  for (auto entry = appearances.rbegin(); entry != appearances.rend(); ++entry) {
+    if (!entry->sent_by[sender].sequences.empty() || is_opening(*entry)) {
+      return true;
+    }
+    if (entry + 1 == appearances.rend() ||
+        !is_successor(entry[1].segment_index, entry->segment_index)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 bool Coverage::has_corrupt_copy(const std::vector<Appearance>& appearances) const {

@@ -31,6 +31,12 @@ class Coverage {
   /// Returns true if `writer` crashed in its last segment with the connection `key`, or before it
   /// had logged that. Ignores old logs, whose clients got no sequence numbers after a crash.
   [[nodiscard]] bool ends_in_crash(const ConnectionKey& key, Role writer) const;
+  /// Returns true if the log of `sender` has lost the end of the connection `key`, as in a crash.
+  /// False for an operator, whose commands have the numbers of its takeover.
+  [[nodiscard]] bool has_open_end(const ConnectionKey& key, Role sender) const;
+  /// Returns false if a segment that is not among the inputs may have later sends than those that
+  /// are.
+  [[nodiscard]] bool has_last_logged_send(const ConnectionKey& key, Role sender) const;
 
  private:
   enum class Tail : std::uint8_t {

@@ -112,6 +112,11 @@ void add_command_segments(const SegmentIndex& log_index, PassPlan& plan) {
       if (appearance.has_command_ranges) {
         plan.segment_indexes.insert(appearance.segment_index);
       }
+      if (const auto start = log_index.takeover_starts.find(appearance.segment_index);
+          window.sender == Role::robot && start != log_index.takeover_starts.end()) {
+        const auto& indexes = log_index.takeovers.at(start->second).segment_indexes;
+        plan.segment_indexes.insert(indexes.begin(), indexes.end());
+      }
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <unordered_map>
 
+#include "base/logged_send_id.h"
 #include "runtime/reconcile/command_index.h"
 #include "runtime/reconcile/command_resolver.h"
 #include "runtime/reconcile/coverage.h"
@@ -15,16 +16,9 @@
 namespace mpdgram::reconcile {
 namespace {
 
-/// Returns true if `sender` crashed while the connection `key` was open.
-bool has_open_end(const SegmentIndex& log_index, const Coverage& coverage, const ConnectionKey& key,
-                  Role sender) {
-  return !log_index.connections.at(key).reset_reasons[sender] &&
-         coverage.ends_in_crash(key, sender);
-}
-
 /// Reports what the crashed `sender` may have sent after the last datagram that either log has.
-void report_open_end(const SegmentIndex& log_index, const ConnectionKey& key, Role sender,
-                     const FindingVisitor& visitor) {
+void report_open_end(const SegmentIndex& log_index, const Coverage& coverage,
+                     const ConnectionKey& key, Role sender, const FindingVisitor& visitor) {
   const ConnectionIndex& connection = log_index.connections.at(key);
   const Role receiver = get_peer_role(sender);
   const std::optional<SequenceNumber> first_undelivered = connection.first_undelivered[receiver];
@@ -34,7 +28,9 @@ void report_open_end(const SegmentIndex& log_index, const ConnectionKey& key, Ro
   finding.sender = sender;
   if (first_undelivered && *first_undelivered > end) {
     finding.range = {Resolution::indeterminate, end, *first_undelivered - end};
-    visitor(finding);
+    if (coverage.has_last_logged_send(key, sender)) {
+      visitor(finding);
+    }
     end = *first_undelivered;
   }
   finding.range = {first_undelivered ? Resolution::not_delivered : Resolution::indeterminate, end};
@@ -54,7 +50,8 @@ class Pass {
       if (const auto first = log_index.connections.at(*window.key).first_undelivered[receiver]) {
         join.set_first_undelivered(*first);
       }
-      if (has_open_end(log_index, coverage, *window.key, window.sender)) {
+      if (coverage.has_open_end(*window.key, window.sender) &&
+          coverage.has_last_logged_send(*window.key, window.sender)) {
         join.set_first_unlogged(
             log_index.connections.at(*window.key).find_logged_end(window.sender, window.sender));
       }
@@ -67,10 +64,17 @@ class Pass {
       joins_by_id_.clear();
       const auto damage = log::read_segment(
           file, [&](const log::Commit& commit) { add_commit(file.header->role, commit); });
+      collect_takeover_commands(segment_index);
       index_segment_commands();
       if (!damage) {
         skipped.add_segment_error(damage.error());
         discard_coverage(segment_index, file.header->role);
+      }
+    }
+    for (const auto& [start, takeover] : std::exchange(takeovers_, {})) {
+      for (const JoinsBySender* joins : takeover.joins) {
+        std::ranges::for_each(takeover.ranges,
+                              std::bind_front(&CommandIndex::add_range, &commands_[joins]));
       }
     }
   }
@@ -99,6 +103,29 @@ class Pass {
 
  private:
   using JoinsBySender = PerRole<std::vector<DirectionJoin>>;
+
+  struct TakeoverCommands {
+    std::set<const JoinsBySender*> joins;
+    std::vector<CommandRange> ranges;
+  };
+
+  /// A client's SendId is unique in its takeover, so its range applies to every segment of that.
+  void collect_takeover_commands(std::size_t segment_index) {
+    const auto start = log_index_.takeover_starts.find(segment_index);
+    if (start == log_index_.takeover_starts.end()) {
+      return;
+    }
+    TakeoverCommands& takeover = takeovers_[start->second];
+    for (const auto& [connection_id, joins] : joins_by_id_) {
+      takeover.joins.insert(joins);
+    }
+    for (const CommandRange& range : segment_commands_) {
+      if (const auto id = decode_logged_send_id(range.first_logged_id);
+          id && id->client != DaemonSendId::kNoClient) {
+        takeover.ranges.push_back(range);
+      }
+    }
+  }
 
   void discard_coverage(std::size_t segment_index, Role writer) {
     for (auto& [key, joins] : joins_) {
@@ -143,6 +170,7 @@ class Pass {
   std::map<ConnectionKey, JoinsBySender> joins_;
   std::unordered_map<ConnectionId, JoinsBySender*> joins_by_id_;  ///< For the current segment.
   std::vector<CommandRange> segment_commands_;
+  std::map<SequenceNumber, TakeoverCommands> takeovers_;
   std::unordered_map<const JoinsBySender*, CommandIndex> commands_;
 };
 
@@ -175,8 +203,8 @@ ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions&
   }
   for (const auto& [key, connection] : log_index.connections) {
     for (const Role sender : kRoles) {
-      if (has_open_end(log_index, coverage, key, sender)) {
-        report_open_end(log_index, key, sender, report_finding);
+      if (coverage.has_open_end(key, sender)) {
+        report_open_end(log_index, coverage, key, sender, report_finding);
       }
     }
   }

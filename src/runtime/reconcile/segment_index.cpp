@@ -133,6 +133,7 @@ class SegmentIndexer {
       log_index_.input.refused_count += record.count;
     } else if (const auto range = decode_command_range(record)) {
       command_ranges_.push_back(*range);
+      log_index_.takeover_starts.emplace(segment_index_, range->first_sequence);
     } else if (const auto relayed = decode_relayed_range(record); relayed && !cursors_.empty()) {
       const PublicKey& gateway_key = cursors_.begin()->second.key.gateway_key;
       log_index_.relay_segment_indexes[make_leg_key(gateway_key, relayed->source)].insert(
@@ -140,17 +141,26 @@ class SegmentIndexer {
     } else if (decode_settled_commands(record)) {
       log_index_.command_segment_indexes.insert(segment_index_);
     } else if (const auto commands = decode_pending_commands(record)) {
-      const auto get_rank = [](const TakeoverIndex& takeover) {
-        return std::tuple{takeover.commands.first_sequence, takeover.commands.count, takeover.time};
-      };
-      TakeoverIndex& latest = log_index_.takeovers[commands->takeover_start];
-      TakeoverIndex next{latest.connection, *commands, record.time};
-      if (cursor != cursors_.end()) {
-        next.connection = cursor->second.key;
-        latest.connection = latest.connection.value_or(cursor->second.key);
-      }
-      latest = std::ranges::max(next, latest, {}, get_rank);
+      add_pending_commands(*commands, record.time,
+                           cursor == cursors_.end() ? nullptr : &cursor->second);
     }
+  }
+
+  void add_pending_commands(const PendingCommands& commands, WallTime time, const Cursor* cursor) {
+    log_index_.takeover_starts[segment_index_] = commands.takeover_start;
+    TakeoverIndex& takeover = log_index_.takeovers[commands.takeover_start];
+    const bool is_latest =
+        std::tie(commands.first_sequence, commands.count, time) >=
+        std::tie(takeover.commands.first_sequence, takeover.commands.count, takeover.time);
+    if (is_latest) {
+      takeover.commands = commands;
+      takeover.time = time;
+    }
+    if (cursor != nullptr && (is_latest || !takeover.connection)) {
+      takeover.connection = cursor->key;
+    }
+    auto& link = takeover.links[file_.get_directory()];
+    link = std::max(link, {commands.first_sequence, time});
   }
 
   void add_range(Cursor& cursor, const RangeRecord& record) const {
@@ -196,6 +206,19 @@ class SegmentIndexer {
   std::vector<CommandRange> command_ranges_;
 };
 
+/// Until all takeovers are known, a segment's entry may be the number of any of its commands.
+void assign_takeovers(SegmentIndex& log_index) {
+  constexpr std::uint64_t kMaxCommandCount = std::uint64_t{1} << 32U;
+  for (const auto& [index, sequence] : std::exchange(log_index.takeover_starts, {})) {
+    const auto next = log_index.takeovers.upper_bound(sequence);
+    if (next != log_index.takeovers.begin() &&
+        sequence - std::prev(next)->first < kMaxCommandCount) {
+      log_index.takeover_starts[index] = std::prev(next)->first;
+      std::prev(next)->second.segment_indexes.push_back(index);
+    }
+  }
+}
+
 }  // namespace
 
 SequenceNumber ConnectionIndex::find_logged_end(Role writer, Role sender) const {
@@ -240,6 +263,7 @@ SegmentIndex index_segments(std::vector<InputSegment> segments, SkippedInput ski
       log_index.input.corrupt_ranges.push_back({file.path, bytes});
     }
   }
+  assign_takeovers(log_index);
   log_index.input.segment_count = log_index.segments.size();
   log_index.input.connection_count = log_index.connections.size();
   return log_index;

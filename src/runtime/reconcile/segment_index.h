@@ -65,6 +65,9 @@ struct TakeoverIndex {
   std::optional<ConnectionKey> connection;  ///< Of the operator, if any such record has one.
   PendingCommands commands;
   WallTime time;
+  /// By the directory of each link, the first command and the time of its own latest record.
+  std::map<std::string, std::pair<SequenceNumber, WallTime>> links;
+  std::vector<std::size_t> segment_indexes;  ///< See SegmentIndex::takeover_starts.
 };
 
 /// A connection and its sender.
@@ -99,6 +102,8 @@ struct SegmentIndex {
   std::map<DirectionKey, SendIdsByClient> client_send_ids;
   /// For a robot's connection, the gateway's segments with a RelayedRange of it.
   std::map<LegKey, std::set<std::size_t>> relay_segment_indexes;
+  /// By segment index, the takeover of which it has PendingCommands or a CommandRange.
+  std::map<std::size_t, SequenceNumber> takeover_starts;
   InputSummary input;
 };
 
