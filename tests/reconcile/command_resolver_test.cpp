@@ -46,9 +46,9 @@ TEST_F(PendingCommandTest, AreOnlyReceivedAfterEndOfSnapshot) {
 
   EXPECT_THAT(resolve_ranges({.is_snapshot = true}),
               testing::ElementsAre("0-9 received", "1003-1007 received"));
-  EXPECT_THAT(open_ends, testing::IsEmpty());
+  expect_open_ends({});
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-9 delivered", "1003-1007 delivered"));
-  EXPECT_THAT(open_ends, testing::ElementsAre("1007- indeterminate"));
+  expect_open_ends({"1007- indeterminate"});
 }
 
 TEST_F(ReconcilerTest, UnknownCommandThatWasNeverTransmittedIsNotDelivered) {
@@ -113,7 +113,7 @@ TEST_F(ReconcilerTest, CommandsOfPreviousLinkHaveRowsIfCrashFollowsFailover) {
     resize_file(path, file_size(path) - log::kSegmentTrailerSize);
   }
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("1002-1010 indeterminate"));
-  EXPECT_THAT(open_ends, testing::ElementsAre("1010- indeterminate"));
+  expect_open_ends({"1010- indeterminate"});
 }
 
 }  // namespace

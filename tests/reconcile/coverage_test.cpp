@@ -91,6 +91,7 @@ TEST_F(CoverageTest, FindsTheDeliveriesOfAnEmptiedSegmentMissing) {
                                                           10 * index, 10 * index + 10)));
     rename(directory.get_path() / "hidden", segments[index]);
   }
+  expect_open_ends({"0- indeterminate"});
 }
 
 TEST_F(CoverageTest, LeavesConnectionOfReplacedDiskUnverifiedAlsoAfterLaterCrash) {
@@ -99,6 +100,7 @@ TEST_F(CoverageTest, LeavesConnectionOfReplacedDiskUnverifiedAlsoAfterLaterCrash
   remove_trailer(write_complete_run());
   write_complete_run();
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+  expect_open_ends({"30- indeterminate", "30- not_delivered"});
 }
 
 TEST_F(CoverageTest, LeavesConnectionOfMissingSegmentAfterCrashUnverified) {
@@ -107,6 +109,7 @@ TEST_F(CoverageTest, LeavesConnectionOfMissingSegmentAfterCrashUnverified) {
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
   write_complete_run();
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+  expect_open_ends({"30- not_delivered", "30- not_delivered", "30- indeterminate"});
 }
 
 TEST_F(CoverageTest, LeavesEndOfRestoredBackupUnverified) {
@@ -115,6 +118,7 @@ TEST_F(CoverageTest, LeavesEndOfRestoredBackupUnverified) {
   log::recover_segments(gateway_log);
   write_complete_run();
   EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified", "0-30 unverified"));
+  expect_open_ends({"30- indeterminate", "30- indeterminate"});
 }
 
 TEST_F(CoverageTest, LeavesRunAfterBackupOfRecoveredLogUnverified) {
@@ -126,6 +130,7 @@ TEST_F(CoverageTest, LeavesRunAfterBackupOfRecoveredLogUnverified) {
   log::recover_segments(gateway_log);
   write_complete_run();
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+  expect_open_ends({"30- not_delivered", "30- indeterminate"});
 }
 
 TEST_F(CoverageTest, LeavesBackupThatWasRestoredIntoRunningLogUnverified) {
@@ -135,6 +140,7 @@ TEST_F(CoverageTest, LeavesBackupThatWasRestoredIntoRunningLogUnverified) {
   write_complete_run();
   remove(successor);
   EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified", "0-30 unverified"));
+  expect_open_ends({"30- indeterminate", "30- indeterminate", "30- indeterminate"});
 }
 
 TEST_F(CoverageTest, LaterSegmentOfAnotherWorkerRevealsRestoredBackup) {
@@ -157,6 +163,7 @@ TEST_F(CoverageTest, FileIdentityDistinguishesRestoredBackupFromCrashOfAllWorker
   EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 acknowledged_but_missing"));
   replace_with_copy(segment);
   EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 unverified"));
+  expect_open_ends({"0- indeterminate", "0- indeterminate", "0- indeterminate"});
 }
 
 TEST_F(CoverageTest, LeavesConnectionOfAnOperatorsMissingLinkUnverified) {
@@ -183,6 +190,7 @@ TEST_F(CoverageTest, ArchiveAmongTheInputsMakesNoHoleInTheSendersLog) {
   ++opened.epoch;  // The gateway crashes before it logs this connection.
   write_segment(Role::robot, {make_range(RangeKind::delivered, 0, 5)});
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 delivered"));
+  expect_open_ends({"30- not_delivered", "30- not_delivered"});
 }
 
 TEST_F(CoverageTest, SnapshotWithCorruptFrameShowsNoContradiction) {
@@ -218,6 +226,8 @@ TEST_F(CoverageTest, FindsCommitsLostInPowerLossAlsoAfterTheLogWasCopied) {
   log::recover_segments(gateway_log);
   EXPECT_THAT(resolve_ranges(), ElementsAre("10-30 acknowledged_but_missing"));
   EXPECT_THAT(resolve_ranges({.is_snapshot = true}), ElementsAre("10-30 unverified"));
+  expect_open_ends({"0- indeterminate", "30- indeterminate", "0- indeterminate",
+                    "30- indeterminate", "0- indeterminate"});
 }
 
 TEST_F(CoverageTest, FindsWholeConnectionLostInPowerLoss) {
@@ -226,6 +236,7 @@ TEST_F(CoverageTest, FindsWholeConnectionLostInPowerLoss) {
   log::recover_segments(gateway_log);
   write_complete_run();
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 acknowledged_but_missing"));
+  expect_open_ends({"30- not_delivered", "30- indeterminate", "0- indeterminate"});
 }
 
 TEST_F(CoverageTest, LeavesConnectionBeforeRestoreUnverifiedAlsoAfterEarlierCrash) {
@@ -237,6 +248,7 @@ TEST_F(CoverageTest, LeavesConnectionBeforeRestoreUnverifiedAlsoAfterEarlierCras
   start_connection();  // The restore removes its segment.
   write_complete_run();
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+  expect_open_ends({"30- not_delivered", "30- indeterminate"});
 }
 
 TEST_F(CoverageTest, LeavesConnectionOfAnotherWorkersArchivedSegmentUnverified) {
@@ -250,6 +262,7 @@ TEST_F(CoverageTest, LeavesConnectionOfAnotherWorkersArchivedSegmentUnverified) 
       log::SegmentWriter{config}.commit_batch({}, {.opened = {log::make_opened_record(2)}}));
   write_complete_run();
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+  expect_open_ends({"30- not_delivered", "30- indeterminate"});
 }
 
 TEST_F(CoverageTest, LeavesConnectionThatTheReceiverClosedUnverified) {
@@ -259,6 +272,7 @@ TEST_F(CoverageTest, LeavesConnectionThatTheReceiverClosedUnverified) {
                 {{opened.connection_id, ResetReason::closed_by_peer}});
   write_complete_run();
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+  expect_open_ends({"30- not_delivered"});
 }
 
 TEST_F(CoverageTest, ListsDeliveriesOfDeletedSenderSegmentAsReceived) {
@@ -282,6 +296,8 @@ TEST_F(CoverageTest, FindsWholeConnectionsOfEmptiedFirstAndLastSegments) {
   resize_file(write_complete_run(), 0);
   EXPECT_THAT(resolve_ranges(),
               ElementsAre("0-30 acknowledged_but_missing", "0-30 acknowledged_but_missing"));
+  expect_open_ends(
+      {"30- indeterminate", "0- indeterminate", "30- not_delivered", "0- indeterminate"});
 }
 
 }  // namespace

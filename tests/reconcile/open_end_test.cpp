@@ -17,7 +17,7 @@ TEST_F(OpenEndTest, IsNotDeliveredAfterCloseOfReceiver) {
   write_segment(Role::gateway, {make_range(RangeKind::gap, 0, 5)},
                 {{kOpened.connection_id, ResetReason::timeout, 5}});
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-5 not_delivered"));
-  EXPECT_THAT(open_ends, testing::ElementsAre("5- not_delivered"));
+  expect_open_ends({"5- not_delivered"});
   EXPECT_EQ(counts, (ResolutionCounts{0, 5}));
 }
 
@@ -25,7 +25,7 @@ TEST_F(OpenEndTest, IsIndeterminateWithoutCloseOfReceiver) {
   write_crashed_log();
   write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 7)});
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-5 delivered", "5-7 delivered"));
-  EXPECT_THAT(open_ends, testing::ElementsAre("7- indeterminate"));
+  expect_open_ends({"7- indeterminate"});
 }
 
 TEST_F(OpenEndTest, FollowsArrivalsThatReceiverCouldNotConfirm) {
@@ -35,7 +35,7 @@ TEST_F(OpenEndTest, FollowsArrivalsThatReceiverCouldNotConfirm) {
                 {{kOpened.connection_id, ResetReason::timeout, 10}});
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-5 delivered", "5-7 indeterminate",
                                                      "7-8 delivered", "8-10 indeterminate"));
-  EXPECT_THAT(open_ends, testing::ElementsAre("10- not_delivered"));
+  expect_open_ends({"10- not_delivered"});
 }
 
 TEST_F(OpenEndTest, ExplainsConnectionThatOnlyReceiverHasLogged) {
@@ -44,6 +44,7 @@ TEST_F(OpenEndTest, ExplainsConnectionThatOnlyReceiverHasLogged) {
   write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 3)});
   EXPECT_THAT(resolve_ranges(),
               testing::UnorderedElementsAre("0-3 delivered", "0-5 indeterminate"));
+  expect_open_ends({"5- indeterminate"});
 }
 
 TEST_F(OpenEndTest, CountsNoDatagramOfArchivedSegments) {
@@ -54,23 +55,23 @@ TEST_F(OpenEndTest, CountsNoDatagramOfArchivedSegments) {
   write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 100)},
                 {{kOpened.connection_id, ResetReason::timeout, 500}});
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-100 received"));
-  EXPECT_THAT(open_ends, testing::ElementsAre("500- not_delivered"));
+  expect_open_ends({"500- not_delivered"});
 }
 
 TEST_F(OpenEndTest, FollowsCrashBetweenTwoSegmentsOnceSenderHasRestarted) {
   write_segment(Role::robot, {make_range(RangeKind::sent, 0, 5)});
   resolve_ranges();
-  EXPECT_THAT(open_ends, testing::IsEmpty());
+  expect_open_ends({});
   ++opened.epoch;
   write_segment(Role::robot, {}, {{kOpened.connection_id}});
   resolve_ranges();
-  EXPECT_THAT(open_ends, testing::ElementsAre("5- indeterminate"));
+  expect_open_ends({"5- indeterminate"});
 }
 
 TEST_F(OpenEndTest, IsAbsentIfSenderClosedBeforeItsCrash) {
   write_crashed_log({{kOpened.connection_id}});
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-5 indeterminate"));
-  EXPECT_THAT(open_ends, testing::IsEmpty());
+  expect_open_ends({});
 }
 
 }  // namespace

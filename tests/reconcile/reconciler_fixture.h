@@ -56,7 +56,6 @@ class ReconcilerTest : public testing::Test {
     std::vector<std::string> descriptions;
     const auto add_finding = [&](const Finding& finding) {
       if (finding.range.count == 0) {
-        expect_no_later_finding(finding);
         open_ends.push_back(fmt::format("{}- {}", finding.range.first_sequence,
                                         to_string(finding.range.resolution)));
         return;
@@ -70,13 +69,11 @@ class ReconcilerTest : public testing::Test {
     return descriptions;
   }
 
-  void expect_no_later_finding(const Finding& open_end) const {
-    for (const auto& [connection, names, sender, range] : findings) {
-      if (connection == open_end.connection && sender == open_end.sender) {
-        EXPECT_LE(range.first_sequence + range.count, open_end.range.first_sequence);
-      }
-    }
+  /// Checks those of all runs since the previous call. A log without a close record can cause one.
+  void expect_open_ends(const std::vector<std::string>& expected) {
+    EXPECT_EQ(std::exchange(open_ends, {}), expected);
   }
+  void TearDown() override { expect_open_ends({}); }
 
   TemporaryDirectory directory;
   ConnectionOpenedRecord opened = kOpened;

@@ -30,6 +30,7 @@ TEST_F(ReconcilerTest, CountsNoUnknownOutcomeAfterLastGivenSegmentOfSender) {
   ++opened.epoch;
   write_segment(Role::gateway, {make_range(delivered, 0, 30)});
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 delivered", "5-20 received", "0-30 received"));
+  expect_open_ends({"0- indeterminate"});
 }
 
 TEST_F(ReconcilerTest, ResolvesSendsThatFailedCommitsHaveLostBeforeLaterSegment) {
@@ -38,6 +39,7 @@ TEST_F(ReconcilerTest, ResolvesSendsThatFailedCommitsHaveLostBeforeLaterSegment)
   ++opened.epoch;
   write_segment(Role::robot, {});
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 delivered", "5-20 delivered"));
+  expect_open_ends({"20- indeterminate"});
 }
 
 TEST_F(ReconcilerTest, KeepsDirectionsApart) {
@@ -53,6 +55,7 @@ TEST_F(ReconcilerTest, KeepsConnectionsWithEqualIdentifiersApart) {
   write_segment(Role::robot, {make_range(sent, 0, 3)});
   write_segment(Role::gateway, {make_range(delivered, 0, 3)});
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-5 indeterminate", "0-3 delivered"));
+  expect_open_ends({"5- indeterminate"});
 }
 
 TEST_F(ReconcilerTest, TreatsCloseAsGapButNotRecordsLostBeforeIt) {
@@ -110,6 +113,7 @@ TEST_F(ReconcilerTest, LeavesAcknowledgementUnverifiedWhileReceiverLogMayGrow) {
   remove_all(directory.get_path() / "gateway");
   EXPECT_THAT(resolve_ranges({.is_snapshot = true}), ElementsAre("10-20 unverified"));
   EXPECT_THAT(resolve_ranges(), ElementsAre("10-20 acknowledged_but_missing"));
+  expect_open_ends({"0- indeterminate"});
 }
 
 TEST_F(ReconcilerTest, ToleratesTornTail) {
@@ -120,6 +124,7 @@ TEST_F(ReconcilerTest, ToleratesTornTail) {
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-10 delivered", "10-20 indeterminate"));
   EXPECT_EQ(log_index.input.torn_tail_count, 1);
   EXPECT_THAT(log_index.input.corrupt_ranges, IsEmpty());
+  expect_open_ends({"0- indeterminate"});
 }
 
 TEST_F(ReconcilerTest, ReadsOnlyTheLongestCopyOfASegment) {
