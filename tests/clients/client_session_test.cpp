@@ -126,6 +126,38 @@ TEST_F(ClientSessionTest, ReportsEverySequenceNumberOnceAcrossSuspensions) {
   EXPECT_THAT(client.report_counts, testing::Each(testing::Pair(testing::Lt(4000), 1)));
 }
 
+TEST_F(ClientSessionTest, AbandonedCommandDoesNotFollowResetOfItsEpoch) {
+  auto [client_end, daemon_end] = ipc::create_link().value();
+  auto transmissions = ipc::TransmissionTable::map_memory(daemon_end.claim_memory).value();
+  api::ClientState state;
+  api::WorkerLink link{std::move(client_end.socket),
+                       ipc::ClaimTable::map_memory(client_end.claim_memory).value(),
+                       {.reply_timeout = {}},
+                       ipc::PeerKind::leased_robot,
+                       state,
+                       ipc::TransmissionTable::map_memory(client_end.claim_memory).value()};
+  ClientSession session{{{std::move(daemon_end.socket)}, std::make_shared<ClientRecord>()},
+                        ipc::ClaimTable::map_memory(daemon_end.claim_memory).value(),
+                        context};
+  ASSERT_TRUE(session.set_subscription({.channels = {0}}));
+  session.add_peer(kOnlyPeer, {});
+  const auto pass_event = [&](Epoch epoch, const EventDetail& detail) {
+    session.write_event({.epoch = epoch, .detail = detail});
+    session.flush(now += 100ms);
+    link.exchange_messages();
+    EXPECT_TRUE(state.poll_event());
+  };
+  pass_event(1, Connected{});
+  ASSERT_FALSE(link.send_batch(kDefaultPeer, 0, std::array{Payload{}}, {}));
+  transmissions.add_entry(0, {1, 77});
+  pass_event(1, Reset{});
+  pass_event(2, Connected{});
+  link.abandon_sends();
+  const Event event = state.poll_event().value();
+  EXPECT_EQ(event.epoch, 2);
+  EXPECT_EQ(std::get<OutcomeReport>(event.detail).first_sequence, 77);
+}
+
 TEST_F(ClientSessionTest, CoalescesWritesExceptForHighPriority) {
   context.write_interval = 2ms;
   AttachedClient& client = attach_client();

@@ -136,8 +136,13 @@ void WorkerLink::abandon_sends() {
   for (const auto& [send_id, worker_peer] : std::exchange(outstanding_sends_, {})) {
     const Route& route = routes_.at(worker_peer);
     const DatagramPosition& position = positions[send_id];
-    const Epoch epoch =
-        position.sequence == kNoSequence ? route.make_event().epoch : position.epoch;
+    // In a failover, an operator's commands take the next gateway before the previous Reset.
+    const bool has_outlived_epoch = peer_kind_ == ipc::PeerKind::leased_robot &&
+                                    position.epoch <= route.latest_epoch &&
+                                    !route.connections.contains(position.epoch);
+    const Epoch epoch = position.sequence == kNoSequence || has_outlived_epoch
+                            ? route.make_event().epoch
+                            : position.epoch;
     add_range_events(route.get_peer(epoch), epoch,
                      OutcomeReport{send_id, 1, Outcome::unknown, position.sequence});
   }
