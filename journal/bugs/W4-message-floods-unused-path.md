@@ -22,6 +22,7 @@ the measurements allow. The first packets then measure the link.
 1 of the 200 runs still loses one command. In 526 moves with random links and messages from the operator, none is lost.
 
 With messages from the robot and such legs, the gateway refuses a few relayed datagrams with or without a move: 54 in 150 runs with 526 moves, and 40 without drains.
+On other seeds it was 50 and 26. In the three traced cases, the operator was 2 to 6 ms farther from the new gateway. That stays open, in `OpenRelayIssueTest`.
 
 ## Test
 

@@ -303,8 +303,11 @@ class RobotChecker {
         outages_, [&](const TimeSpan& outage) { return outage.contains(finish_time); });
     return std::ranges::any_of(history_.delayed_packets, [&](const DelayedPacket& packet) {
       const auto [send_time, arrival_time] = packet.transit;
+      const bool is_tail_queued =
+          send_time < drain_start + kMaxLifetime && arrival_time >= finish_time;
       return find_receiver(packet) == receiver.process && arrival_time > drain_start &&
-             (has_outage || arrival_time - send_time >= application::kDrainDuration);
+             (has_outage || is_tail_queued ||
+              arrival_time - send_time >= application::kDrainDuration);
     });
   }
 

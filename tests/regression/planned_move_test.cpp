@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "known_issues/expected_failure.h"
 #include "lab/scenario/loader.h"
 #include "regression/simulation_report.h"
 
@@ -428,6 +429,20 @@ TEST(PlannedMoveTest, NewGatewayRelaysDatagramsWithLittleTimeLeft) {
       "{at_s = 0, until_s = 3.9, gateway = 1, action = 'drain'}, "
       "{at_s = 4, gateway = 0, action = 'drain'}");
   EXPECT_LE(lost_count, baseline_count);
+}
+
+// It needs no move, but a move to a more distant gateway can start it.
+TEST(OpenRelayIssueTest, FramesBesideMessagesCrossLegsThatLeaveLittleTime) {
+  const Report report = simulate_text(R"(duration_s = 10
+warmup_s = 3
+robots = 4
+path = [{name = "a", delay_ms = 34, jitter_ms = 1, rate_mbps = 5}]
+operator = [{name = "driver", robots = [0, 4], delay_ms = 34, rate_mbps = 5}]
+traffic = [{peer = "operator", rate_pps = 80, burst = 2, size_bytes = 800},
+           {peer = "operator", rate_pps = 1.6, size_bytes = 120000, lifetime_ms = 1400}])");
+  const double lost_count = report.get_number("/takeovers/accepted_and_lost");
+  expect_known_issue("Long messages make relayed datagrams late on distant legs", lost_count == 0,
+                     fmt::format("{} datagrams were lost", lost_count));
 }
 
 TEST(PlannedMoveTest, MessageDoesNotFloodPathThatOldConnectionNeverUsed) {

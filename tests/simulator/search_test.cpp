@@ -67,6 +67,10 @@ TEST(GapCheckTest, ExpectsNoGapForTailThatIsQueuedForClosedPort) {
   EXPECT_EQ(simulate_generated_scenario(33706, true).failure, "");
 }
 
+TEST(GapCheckTest, ExpectsNoGapForTailThatWasSentLateAndIsStillQueued) {
+  EXPECT_EQ(simulate_generated_scenario(53'000'051, true).failure, "");
+}
+
 TEST(RecoveryCheckTest, InheritedLimitDoesNotCapPathWithoutDelaySamples) {
   // A robot balances soon after its backhaul has recovered, over a path with 80 ms RTT.
   EXPECT_EQ(simulate_generated_scenario(6'201'754, true).failure, "");
