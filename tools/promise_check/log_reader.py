@@ -11,7 +11,7 @@ SEGMENT_HEADER = struct.Struct(">8sHBHQQQI")
 FRAME_HEADER = struct.Struct(">IIH")
 DELIVERED, GAP, SENT, ACKNOWLEDGED, REFUSED, OPENED, CLOSED, EVENT = range(8)
 IMPLIED_CONNECTION, IMPLIED_SEQUENCE, IMPLIED_SEND_ID = 0x08, 0x10, 0x20
-NAMES_CLIENT = 0x40
+NAMES_CLIENT, LISTS_COUNTERS = 0x40, 0xC0
 KEY_SIZE = 32
 
 
@@ -88,7 +88,9 @@ class SegmentReader:
                 end_sequence = first_sequence + count_or_reason
                 for sequence in range(first_sequence, end_sequence):
                     yield LogEntry(self._connections[number], kind, sequence)
-            if kind in (SENT, REFUSED) and not tag & IMPLIED_SEND_ID:
+            if kind == SENT and tag & LISTS_COUNTERS == LISTS_COUNTERS:
+                stream.read((count_or_reason + 1) // 2)
+            elif kind in (SENT, REFUSED) and not tag & IMPLIED_SEND_ID:
                 if tag & NAMES_CLIENT:
                     read_integer(stream)
                 read_integer(stream)
