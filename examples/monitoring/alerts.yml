@@ -118,8 +118,8 @@ groups:
           summary: The gateway does not answer scrapes.
 
       # The balance gives an empty gateway some of another one's robots of weight 1 in half a
-      # minute. Whatever its weight, a robot queries each gateway's list every 5 minutes, and all
-      # queries but its first count if the answers arrive.
+      # minute. Whatever its weight, a robot queries each gateway's list every 5 minutes, which
+      # counts if the answers arrive.
       - alert: MpdgramGatewayUnreachable
         expr: >
           up{job="mpdgram"} == 1

@@ -24,4 +24,4 @@ missing answer would not do: each restart in the fleet would count once.
 
 ## Cost
 
-A robot's first counted query comes within 10 minutes of its start instead of 5. After replies cease, the alert takes up to 18 minutes.
+A robot repeats its first periodic query of a gateway, and the first after a missing answer. After replies cease, the alert takes up to 18 minutes.

@@ -375,7 +375,7 @@ TEST(FailoverTest, GatewayCannotHideItsRevocationByInterruptingSearches) {
 TEST(FailoverTest, UnusedGatewayCountsListQueryEveryFiveMinutes) {
   TestFleet fleet{{.gateway_count = 3, .path_delays = {5ms}}};
   set_confirmed_list(fleet.robots[0].config, {0, 1, 2}, {});
-  fleet.start_all(5min);  // The alert allows a robot 10 minutes for its first two queries.
+  fleet.start_all();
   auto& gateway = fleet.gateways[(fleet.robots[0].get_gateway_index() + 1) % 3].get_core();
   for (int interval_index = 0; interval_index < 2; ++interval_index) {
     const std::uint64_t previous_count = gateway.get_robot_totals().list_query_count;

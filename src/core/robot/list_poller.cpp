@@ -116,7 +116,8 @@ void ListPoller::start_due_queries(TimePoint now) {
     if (now < get_due_time(schedule)) {
       return;
     }
-    schedule.periodic_time = kNever;
+    schedule.needs_confirmation = std::exchange(schedule.periodic_time, kNever) != kNever &&
+                                  !answered_peers_.contains(schedule.target.peer);
     if (schedule.urgent_time != kNever) {
       schedule.urgent_time = now + schedule.urgent_interval;
       schedule.urgent_interval = std::min(2 * schedule.urgent_interval, kMaxUrgentInterval);
@@ -144,6 +145,11 @@ void ListPoller::handle_answer(TimePoint now, Query query, const handshake::Reje
   membership::Membership& membership = *config_.membership;
   const PeerId peer = query.attempt.get_gateway();
   answered_peers_.insert(peer);
+  for (Schedule& schedule : schedules_) {
+    if (schedule.target.peer == peer && std::exchange(schedule.needs_confirmation, false)) {
+      schedule.periodic_time = now;
+    }
+  }
   if (!query.download || query.download->list_id != answer.list_id ||
       !membership.needs_list(answer.list_id)) {
     membership.handle_answer(now, query.gateway, answer.list_id);

@@ -35,6 +35,8 @@ class ListPoller {
     TimePoint urgent_time = kNever;
     Duration urgent_interval{};
     TimePoint periodic_time = kNever;
+    /// The latest periodic query confirmed no answer, so a second one follows its own.
+    bool needs_confirmation = false;
 
     [[nodiscard]] TimePoint get_due_time() const { return std::min(urgent_time, periodic_time); }
   };
