@@ -749,6 +749,19 @@ TEST(ReceiverRegistryTest, OneListingServesAllSockets) {
   EXPECT_EQ(listing_count, 1);
 }
 
+TEST(ReadingBudgetTest, ReadingsOfOtherWorkersLeaveOnlyUrgentChecks) {
+  const auto budget = std::make_shared<ReadingBudget>();
+  FirewallMonitor monitor{InputCounterReader::open().value(), budget};
+  const TimePoint now = io::read_host_time();
+  EXPECT_TRUE(monitor.allow_check(now, AddressFamily::ipv4, CheckPriority::normal));
+
+  budget->charge_reading(now + 1h);  // Leaves no tokens until then.
+  EXPECT_FALSE(monitor.allow_check(now, AddressFamily::ipv4, CheckPriority::normal));
+  EXPECT_TRUE(monitor.allow_check(now, AddressFamily::ipv4, CheckPriority::highest));
+  monitor.update_history(AddressFamily::ipv4, now);
+  EXPECT_LE(monitor.get_history(AddressFamily::ipv4).get_decided_time(), now);
+}
+
 TEST(SocketChecksTest, SendWithoutCheckNeedsOneNearIt) {
   SocketChecks checks;
   EXPECT_EQ(checks.prove_no_diversion(kStart, kStart, checks.get_entry_time(kStart, 10ms)),

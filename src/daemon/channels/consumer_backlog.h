@@ -11,6 +11,7 @@
 #include "base/duration_math.h"
 #include "base/ring_queue.h"
 #include "daemon/channels/background_lister.h"
+#include "daemon/channels/reading_budget.h"
 #include "daemon/channels/stall_timeout.h"
 #include "mpdgram/address.h"
 
@@ -53,8 +54,8 @@ struct ConsumerBacklog {
   StallTimeoutEstimator stall_timeout;
 };
 
-/// Gives all workers the same ConsumerBacklog for a socket, the same BackgroundLister, and the ICMP
-/// errors that any of them got. Thread-safe.
+/// Gives all workers the same ConsumerBacklog for a socket, the same BackgroundLister and
+/// ReadingBudget, and the ICMP errors that any of them got. Thread-safe.
 class BacklogRegistry {
  public:
   [[nodiscard]] std::shared_ptr<ConsumerBacklog> find_or_create_backlog(std::uint64_t cookie);
@@ -64,9 +65,11 @@ class BacklogRegistry {
   /// Returns the time of the latest error of `destination`, if that was recent.
   [[nodiscard]] TimePoint get_error_time(const SocketAddress& destination);
   [[nodiscard]] std::shared_ptr<BackgroundLister> get_lister() const { return lister_; }
+  [[nodiscard]] std::shared_ptr<ReadingBudget> get_reading_budget() const { return budget_; }
 
  private:
   std::shared_ptr<BackgroundLister> lister_ = std::make_shared<BackgroundLister>();
+  std::shared_ptr<ReadingBudget> budget_ = std::make_shared<ReadingBudget>();
   std::mutex mutex_;
   absl::flat_hash_map<std::uint64_t, std::weak_ptr<ConsumerBacklog>> backlogs_;
   std::map<SocketAddress, TimePoint> error_times_;

@@ -24,7 +24,7 @@ class EgressTracker {
   /// the datagrams of all.
   EgressTracker(std::unique_ptr<SocketInspector> inspector, InputCounterReader counter_reader,
                 std::shared_ptr<BacklogRegistry> backlogs)
-      : observers_(std::move(inspector), std::move(counter_reader), backlogs->get_lister()),
+      : observers_(std::move(inspector), std::move(counter_reader), *backlogs),
         backlogs_(std::move(backlogs)) {}
   EgressTracker(const EgressTracker&) = delete;
   EgressTracker& operator=(const EgressTracker&) = delete;

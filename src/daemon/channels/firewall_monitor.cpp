@@ -21,6 +21,9 @@ constexpr Duration kOverflowRetention = 1s;
 constexpr Duration kLaterCheckTimeout = 500ms;
 /// The readings beyond kMinReadingCount cost up to 10% of a core.
 constexpr RateLimit kRepetitionLimit{.events_per_second = 4000, .burst_size = 128};
+/// A namespace is busy if its packets are less far apart on average.
+constexpr Duration kBusyPacketInterval = 10us;
+constexpr Duration kPacketRateInterval = 100ms;
 /// DiscardHistory needs two readings with the same count.
 constexpr std::size_t kMinReadingCount = 2;
 constexpr std::size_t kMaxReadingCount = 2 * DiscardHistory::kWindowSize;
@@ -102,7 +105,8 @@ Proof SocketChecks::prove_no_diversion(TimePoint now, TimePoint send_time,
   return entry_time_ >= send_time || has_timed_out ? Proof::complete : Proof::pending;
 }
 
-FirewallMonitor::FirewallMonitor(InputCounterReader reader) : reader_(std::move(reader)) {
+FirewallMonitor::FirewallMonitor(InputCounterReader reader, std::shared_ptr<ReadingBudget> budget)
+    : reader_(std::move(reader)), budget_(std::move(budget)) {
   for (const AddressFamily family : {AddressFamily::ipv4, AddressFamily::ipv6}) {
     update_history(family, io::read_host_time());
   }
@@ -124,6 +128,16 @@ void FirewallMonitor::read_counters(AddressFamily family) {
     state.counters = *counters;
     state.history.add_reading(state.read_time, *counters);
   }
+  if (state.read_time >= state.rate_start_time + kPacketRateInterval) {
+    const std::int64_t count = state.counters.delivered_count;
+    const Duration interval =
+        state.read_time - std::exchange(state.rate_start_time, state.read_time);
+    state.is_busy =
+        count - std::exchange(state.rate_start_count, count) > interval / kBusyPacketInterval;
+  }
+  if (state.is_busy) {
+    budget_->charge_reading(state.read_time);
+  }
 }
 
 bool FirewallMonitor::excludes_overflow(AddressFamily family, TimePoint start_time,
@@ -140,8 +154,9 @@ void FirewallMonitor::update_history(AddressFamily family, TimePoint time) {
   const std::size_t min_count = state.read_time > time ? 0 : kMinReadingCount;
   for (std::size_t count = 0; count < kMaxReadingCount && state.history.get_decided_time() <= time;
        ++count) {
-    if (count >= min_count &&
-        !repetition_limiter_.take_token(io::read_host_time(), kRepetitionLimit)) {
+    const TimePoint now = io::read_host_time();
+    if (!budget_->allows_proof(now) ||
+        (count >= min_count && !repetition_limiter_.take_token(now, kRepetitionLimit))) {
       return;
     }
     read_counters(family);
@@ -149,6 +164,9 @@ void FirewallMonitor::update_history(AddressFamily family, TimePoint time) {
 }
 
 bool FirewallMonitor::allow_check(TimePoint now, AddressFamily family, CheckPriority priority) {
+  if (priority == CheckPriority::normal && !budget_->allows_check(now)) {
+    return false;
+  }
   return check_limiter_.take_token(now, kCheckLimit) ||
          ((priority != CheckPriority::normal || get_history(family).has_recent_discards()) &&
           extra_check_limiter_.take_token(now, get_extra_check_limit(priority)));
@@ -174,6 +192,9 @@ ArrivalEvidence FirewallMonitor::finish_check(AddressFamily family, TimePoint se
   const FamilyState& state = get_state(family);
   const InputCounters before = state.counters;
   update_history(family, send_time);
+  if (state.read_time < send_time) {
+    read_counters(family);
+  }
   if (state.counters.delivered_count == before.delivered_count) {
     return {ArrivalEvidence::Kind::missing};
   }

@@ -10,11 +10,13 @@
 
 #include <array>
 #include <deque>
+#include <memory>
 
 #include "base/duration_math.h"
 #include "base/rate_limiter.h"
 #include "daemon/channels/discard_history.h"
 #include "daemon/channels/proof.h"
+#include "daemon/channels/reading_budget.h"
 
 namespace mpdgram::daemon {
 
@@ -79,7 +81,7 @@ enum class CheckPriority : std::uint8_t { normal, high, highest };
 /// The counters of the network namespace, as one worker has read them.
 class FirewallMonitor {
  public:
-  explicit FirewallMonitor(InputCounterReader reader);
+  FirewallMonitor(InputCounterReader reader, std::shared_ptr<ReadingBudget> budget);
 
   /// Reads the counters until they show what was discarded up to `time`, if they do so soon.
   void update_history(AddressFamily family, TimePoint time);
@@ -114,6 +116,10 @@ class FirewallMonitor {
     TimePoint read_time = kDistantPast;
     InputCounters counters;
     DiscardHistory history;
+    // The start of the current measurement of the packet rate, and the previous one's result.
+    TimePoint rate_start_time = kDistantPast;
+    std::int64_t rate_start_count = 0;
+    bool is_busy = false;
     std::int64_t initial_read_count = 0;  ///< At start_check.
     /// Those in which a UDP socket may have dropped a datagram, up to `read_time`.
     std::deque<Interval> overflow_intervals;
@@ -124,6 +130,7 @@ class FirewallMonitor {
   }
 
   InputCounterReader reader_;
+  std::shared_ptr<ReadingBudget> budget_;  ///< Only readings of a busy namespace count.
   RateLimiter check_limiter_;
   RateLimiter extra_check_limiter_;
   RateLimiter repetition_limiter_;

@@ -17,10 +17,10 @@ inline constexpr RateLimit kLookupLimit{.events_per_second = 2500, .burst_size =
 /// What one worker learns from the kernel about all of its applications' sockets.
 struct NetworkObservers {
   NetworkObservers(std::unique_ptr<SocketInspector> socket_inspector, InputCounterReader reader,
-                   std::shared_ptr<BackgroundLister> lister)
+                   const BacklogRegistry& backlogs)
       : inspector(std::move(socket_inspector)),
-        firewall(std::move(reader)),
-        receivers(*inspector, std::move(lister)) {}
+        firewall(std::move(reader), backlogs.get_reading_budget()),
+        receivers(*inspector, backlogs.get_lister()) {}
 
   std::unique_ptr<SocketInspector> inspector;
   FirewallMonitor firewall;
