@@ -20,6 +20,8 @@ constexpr std::size_t kMinBurstSize = 18'000;
 constexpr Duration kMaxBurstDuration = 20ms;
 /// A read is dated to the previous sample, but not further back, since the daemon may have paused.
 constexpr Duration kMaxReadBackdating = 10ms;
+/// Between a worker's samples of a socket that others sample too. Twice that while one is doing so.
+constexpr Duration kSharedSampleInterval = 10ms;
 
 // The kernel charges a datagram for its sk_buff and for a buffer rounded up to a power of two.
 // With UDP_GRO, the datagrams of one send call share the sk_buff.
@@ -34,6 +36,12 @@ std::unique_lock<std::mutex> ConsumerQueue::lock_backlog() {
   std::unique_lock lock{backlog_->mutex};
   next_released_charge_ = backlog_->released_charge;
   return lock;
+}
+
+bool ConsumerQueue::can_postpone_sample(TimePoint now) const {
+  const Duration age = now - sample_time_;
+  return (age < kSharedSampleInterval && backlog_->sample_count != own_sample_count_) ||
+         (age < 2 * kSharedSampleInterval && !std::unique_lock{backlog_->mutex, std::try_to_lock});
 }
 
 void ConsumerQueue::handle_sample(TimePoint now, const SocketSample& sample) {
@@ -122,6 +130,7 @@ void ConsumerQueue::discard_sampled_charge() {
 void ConsumerQueue::update_offsets(const SocketSample& sample) {
   discard_sampled_charge();
   backlog_sample_count_ = ++backlog_->sample_count;
+  own_sample_count_ = backlog_sample_count_;
   const std::size_t sent_charge = std::exchange(min_sent_charge_, 0);
   const bool is_lossless = sample.drop_count == sample_.drop_count;
   // Each term is a lower bound on the memory that has entered the queue.

@@ -24,6 +24,8 @@ class ConsumerQueue {
   /// Hold the lock from taking a sample until handle_sample returns: reordered samples of a
   /// growing queue would count as a read.
   [[nodiscard]] std::unique_lock<std::mutex> lock_backlog();
+  /// Returns true if a sample should wait, because other workers sample the socket too.
+  [[nodiscard]] bool can_postpone_sample(TimePoint now) const;
   void handle_sample(TimePoint now, const SocketSample& sample);
   /// These two precede and follow each send call. `queue_size` is a reading that is no sample.
   void prepare_send(std::optional<std::size_t> queue_size = std::nullopt);
@@ -86,8 +88,9 @@ class ConsumerQueue {
   /// A lower bound on the memory of the sends that began after the backlog had this many samples.
   std::size_t min_sent_charge_ = 0;
   std::uint64_t backlog_sample_count_ = 0;
-  std::size_t peak_size_ = 0;    ///< Of the queue, in any sample.
-  bool has_overflowed_ = false;  ///< Since the queue last shrank.
+  std::uint64_t own_sample_count_ = 0;  ///< That of the backlog at `sample_`.
+  std::size_t peak_size_ = 0;           ///< Of the queue, in any sample.
+  bool has_overflowed_ = false;         ///< Since the queue last shrank.
   bool has_other_sender_ = false;
   SendSize sent_;  ///< Since `sample_`.
   std::uint64_t reservation_size_ = 0;

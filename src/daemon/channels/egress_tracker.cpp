@@ -26,10 +26,11 @@ constexpr Duration kReceiverChangeValidity = 1s;
 
 }  // namespace
 
-/// A lookup for each send would take up to a fifth of a busy worker's time. Above kLookupLimit, the
+/// A lookup for each send would take up to a fifth of a busy worker's time. Under load, the
 /// listings and the reports of closed sockets show instead which sockets may have a datagram.
 bool EgressTracker::can_omit_lookup(TimePoint now) const {
-  return !observers_.second_lookup_limiter.has_token(now, kLookupLimit) &&
+  return (!observers_.second_lookup_limiter.has_token(now, kLookupLimit) ||
+          observers_.firewall.is_overloaded(now)) &&
          now >= std::max(receiver_change_time_, observers_.receivers.get_report_failure_time()) +
                     kReceiverChangeValidity;
 }
@@ -182,6 +183,9 @@ void EgressTracker::handle_timeout(TimePoint now, bool may_have_errors) {
   }
   const TimePoint min_listing_time = io::read_host_time();
   absl::erase_if(active_sockets_, [&](const std::shared_ptr<ObservedSocket>& socket) {
+    if (socket->can_postpone_sample(now)) {
+      return false;
+    }
     socket->take_sample(now, min_listing_time);
     return !socket->settle_datagrams(now);
   });

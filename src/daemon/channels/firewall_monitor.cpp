@@ -148,14 +148,14 @@ bool FirewallMonitor::excludes_overflow(AddressFamily family, TimePoint start_ti
   return end_time < (next == state.overflow_intervals.end() ? state.read_time : next->start_time);
 }
 
-void FirewallMonitor::update_history(AddressFamily family, TimePoint time) {
+void FirewallMonitor::update_history(AddressFamily family, TimePoint time, bool is_check) {
   const FamilyState& state = get_state(family);
   // After an earlier call for `time` has given up, all readings are repetitions.
   const std::size_t min_count = state.read_time > time ? 0 : kMinReadingCount;
   for (std::size_t count = 0; count < kMaxReadingCount && state.history.get_decided_time() <= time;
        ++count) {
     const TimePoint now = io::read_host_time();
-    if (!budget_->allows_proof(now) ||
+    if ((!is_check && !budget_->allows_proof(now)) ||
         (count >= min_count && !repetition_limiter_.take_token(now, kRepetitionLimit))) {
       return;
     }
@@ -164,7 +164,7 @@ void FirewallMonitor::update_history(AddressFamily family, TimePoint time) {
 }
 
 bool FirewallMonitor::allow_check(TimePoint now, AddressFamily family, CheckPriority priority) {
-  if (priority == CheckPriority::normal && !budget_->allows_check(now)) {
+  if (priority == CheckPriority::normal && is_overloaded(now)) {
     return false;
   }
   return check_limiter_.take_token(now, kCheckLimit) ||
@@ -191,10 +191,7 @@ void FirewallMonitor::start_check(AddressFamily family) {
 ArrivalEvidence FirewallMonitor::finish_check(AddressFamily family, TimePoint send_time) {
   const FamilyState& state = get_state(family);
   const InputCounters before = state.counters;
-  update_history(family, send_time);
-  if (state.read_time < send_time) {
-    read_counters(family);
-  }
+  update_history(family, send_time, true);
   if (state.counters.delivered_count == before.delivered_count) {
     return {ArrivalEvidence::Kind::missing};
   }

@@ -84,7 +84,10 @@ class FirewallMonitor {
   FirewallMonitor(InputCounterReader reader, std::shared_ptr<ReadingBudget> budget);
 
   /// Reads the counters until they show what was discarded up to `time`, if they do so soon.
-  void update_history(AddressFamily family, TimePoint time);
+  /// The readings that end a check (`is_check`) do not depend on the ReadingBudget.
+  void update_history(AddressFamily family, TimePoint time, bool is_check = false);
+  /// Returns true if the workers have used up the ReadingBudget.
+  [[nodiscard]] bool is_overloaded(TimePoint now) const { return !budget_->allows_check(now); }
   /// Returns true if the worker has time to check the next send. While packets are discarded,
   /// `priority` is at least high.
   [[nodiscard]] bool allow_check(TimePoint now, AddressFamily family, CheckPriority priority);

@@ -101,7 +101,8 @@ void ObservedSocket::collect_arrivals(TimePoint now, TimePoint sample_time) {
 }
 
 void ObservedSocket::refresh_sample(TimePoint now, Duration max_age, const SendSize& size) {
-  if (!is_closed_ && (now >= queue_.get_sample_time() + max_age || !queue_.has_capacity(size))) {
+  if (!is_closed_ && ((now >= queue_.get_sample_time() + max_age && !can_postpone_sample(now)) ||
+                      !queue_.has_capacity(size))) {
     take_sample(now);
   }
 }

@@ -44,6 +44,9 @@ class ObservedSocket {
   void prepare_sample() { prepared_version_ = queue_.get_backlog_version(); }
   /// May reuse a listing that began after `min_listing_time`, which prepare_sample must precede.
   void take_sample(TimePoint now, std::optional<TimePoint> min_listing_time = std::nullopt);
+  [[nodiscard]] bool can_postpone_sample(TimePoint now) const {
+    return has_fast_samples() && queue_.can_postpone_sample(now);
+  }
   /// Takes a sample if the latest one is `max_age` old, or shows no capacity for `size`.
   void refresh_sample(TimePoint now, Duration max_age, const SendSize& size = {});
 

@@ -26,9 +26,9 @@ class ReadingBudget {
   }
 
  private:
-  // About what one worker may use. The proofs of read datagrams have tokens in reserve.
-  static constexpr RateLimit kCheckLimit{.events_per_second = 10'000, .burst_size = 1024};
-  static constexpr RateLimit kProofLimit{.events_per_second = 10'000, .burst_size = 2048};
+  // About a fifth of a core. The proofs of read datagrams have tokens in reserve.
+  static constexpr RateLimit kCheckLimit{.events_per_second = 4000, .burst_size = 1024};
+  static constexpr RateLimit kProofLimit{.events_per_second = 4000, .burst_size = 2048};
 
   std::atomic<RateLimiter> limiter_{RateLimiter{}};
 };
