@@ -31,8 +31,39 @@ walked the kernel's tables a second time, in the read call that found the end of
   was lost, each send has a lookup again. Omitting them without those reports would bring back a false `delivered`.
 - A batch is split only if each of its datagrams can be checked, and a short read ends a table.
 
+That was not enough: 15 workers were still 82 to 93% on time. Later outcomes were a wrong guess, since a delay of 400 ms changed nothing for 100 robots.
+A build with switches, three runs each on a noisy machine on which 0.3.0 had 82 to 100%:
+
+| Left out | On time, % |
+| --- | --- |
+| Nothing | 35 to 58 |
+| Five of six readings | 25 to 76 |
+| All readings | 54 to 77 |
+| Lookups | 43 to 61 |
+| Both | 58 to 85 |
+| Also the frame copies | 78 to 92 |
+
+In each variant, a worker waited 135 to 165 ms per second for the locks of sockets that others were sampling. So the cause is the sum, and three more changes followed:
+
+- A socket that other workers sample too is sampled every 10 ms instead of 2, and a worker waits for its lock only after 20 ms, or if it needs space.
+- At over 100,000 packets per second, the workers share 4,000 readings per second.
+- While those are used up, sends have no lookups.
+
+Four alternating runs on a quiet machine, with the three together. The wait for locks was at most 1 ms per second.
+
+| Robots, workers | On time, % | In 0.3.0 | us per datagram | In 0.3.0 |
+| --- | --- | --- | --- | --- |
+| 3,000, 15 | 99.2 to 99.99 | 100 | 16.1 to 16.7 | 16.0 to 16.4 |
+| 3,000, 10 | 99.95 to 99.98 | 100 | 14.5 to 14.8 | 14.0 to 14.9 |
+| 250, 1 | 100 | 100 | 16.7 to 18.1 | 11.9 to 14.3 |
+
+A model that tested the thread found that up to 37 of 8,400 read datagrams of a group with polling members were `unknown` on an overloaded host. Probably its
+pause was then always 100 ms, a multiple of their interval, so no listing showed a smaller queue. The pause is now random, and a worker's own
+sample of an empty member counts too.
+
 ## Test
 
+`ReadingBudgetTest`, `SharedSampleTest`, `ReceiverGroupTest.LookupProvesReadOfMemberWhoseListingsAreAllEqual`,
 `SharedBufferTest.WorkerDoesNotWaitForSlowListings`, `SharedBufferTest.LookupsDoNotGrowWithRateOfSends` and
 `ReceiverGroupTest.DropDuringListingAffectsSendDuringIt`.
 
@@ -40,3 +71,5 @@ walked the kernel's tables a second time, in the read call that found the end of
 
 One thread on a host with about 1,000 UDP sockets or more, and one descriptor per worker. Above 2,500 sends per second and worker, outcomes take 20 ms longer,
 and a brief socket is missed if no lookup finds it and its report takes longer than that.
+With several workers, a stall is noticed up to 20 ms later. In three of those eight runs with 3,000 robots, 0.4 to 2.4% of the outcomes were `unknown`.
+A single worker still takes about a third more CPU time than in 0.3.0.

@@ -793,6 +793,28 @@ TEST(SocketChecksTest, LastSendsOfStreamAreUnknownIfRuleIsAddedAfterLastCheck) {
       "the earlier check stands for the send");
 }
 
+TEST(SharedSampleTest, WorkerPostponesSampleOfSocketThatAnotherSamples) {
+  const auto backlog = std::make_shared<ConsumerBacklog>();
+  ConsumerQueue queue{kStart, {}, backlog};
+  queue.handle_sample(kStart, {});
+  EXPECT_FALSE(queue.can_postpone_sample(kStart + 2ms));
+  ConsumerQueue{kStart, {}, backlog}.handle_sample(kStart + 1ms, {});
+  EXPECT_TRUE(queue.can_postpone_sample(kStart + 2ms));
+  EXPECT_FALSE(queue.can_postpone_sample(kStart + 10ms));
+}
+
+TEST(ReceiverGroupTest, LookupProvesReadOfMemberWhoseListingsAreAllEqual) {
+  ReceiverGroup group;
+  const std::array members{ListedSocket{.sample = {.cookie = 1, .queue_size = 832}}};
+  group.update_members(kStart + 10ms, members);
+  group.update_members(kStart + 110ms, members);
+  EXPECT_EQ(group.prove_others_drained(2, {}, kStart), Proof::pending);
+  group.handle_empty_queue(kStart + 150ms, kStart + 2s, 1);
+  EXPECT_EQ(group.prove_others_drained(2, {}, kStart), Proof::pending);
+  group.handle_empty_queue(kStart + 150ms, kStart + 151ms, 1);
+  EXPECT_EQ(group.prove_others_drained(2, {}, kStart), Proof::complete);
+}
+
 TEST(ReceiverGroupTest, DropDuringListingAffectsSendDuringIt) {
   ReceiverGroup group;
   const std::array members{ListedSocket{.sample = {.cookie = 1, .drop_count = 1}}};

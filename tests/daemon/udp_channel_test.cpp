@@ -366,7 +366,9 @@ TEST_P(FullSocketTest, EachDatagramIsEitherReadOrInGapNotice) {
 
 TEST_P(FullSocketTest, GapNoticeIsExactAboveRateOfCheckedSends) {
   for (int burst_index = 0; burst_index < 3; ++burst_index) {
-    std::this_thread::sleep_for(500ms);          // Restores the reserved checks.
+    if (!open_sock_diag_inspector()) {
+      std::this_thread::sleep_for(500ms);  // Restores the reserved checks.
+    }
     for (int index = 0; index < 600; ++index) {  // Uses up the others.
       write_channel("read");
       read_application(1);

@@ -4,6 +4,7 @@ import json
 import sys
 import time
 from collections import namedtuple
+from pathlib import Path
 
 from daemons import Fleet, wait_until
 from namespaces import Host
@@ -55,12 +56,18 @@ def open_application(fleet, host, ip_address="0.0.0.0", port=6000):
         return fleet.open_application(ip_address, port)
 
 
-def start_prompt_reader(fleet: Fleet, host: Host) -> None:
-    """Start an application that has often read a datagram before the daemon sees it queued."""
+def start_prompt_reader(fleet: Fleet, host: Host) -> Path:
+    """Start an application that has often read a datagram before the daemon sees it queued.
+
+    Returns a file that grows by one byte with each read.
+    """
+    output_path: Path = fleet.directory / "reads"
     program = ("import socket\nserver = socket.socket(type=socket.SOCK_DGRAM)\n"
+               f"output = open({str(output_path)!r}, 'wb', 0)\n"
                "server.bind(('127.0.0.1', 6000)); print('bound', flush=True)\n"
-               "while True: server.recv(100)")
+               "while True: server.recv(100); output.write(b'.')")
     fleet.start_process("reader", *host.prefix, sys.executable, "-c", program).wait_for_log("bound")
+    return output_path
 
 
 class Uplink(namedtuple("Uplink", "client robot gateway")):

@@ -16,7 +16,7 @@ from namespaces import Network
 def test_rare_discards_of_an_ingress_filter_are_not_delivered(fleet: Fleet,
                                                               network: Network) -> None:
     host = network.gateway
-    start_prompt_reader(fleet, host)
+    reads_path = start_prompt_reader(fleet, host)
     uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
     try:
         host.run_script("nft 'add table netdev test; add chain netdev test rules "
@@ -25,7 +25,7 @@ def test_rare_discards_of_an_ingress_filter_are_not_delivered(fleet: Fleet,
     except subprocess.CalledProcessError:
         pytest.skip("the kernel has no ingress hook")
     delivered_count = uplink.send_datagrams(400, burst_size=20)
-    check_promise(delivered_count < 400, f"{delivered_count} are delivered")
+    check_promise(delivered_count <= reads_path.stat().st_size, f"{delivered_count} are delivered")
 
 
 @known_issue("A rule behind the loopback device diverts datagrams unnoticed")
@@ -49,25 +49,25 @@ def test_diverted_datagrams_beside_another_reader_are_not_delivered(fleet: Fleet
 def test_datagrams_beside_a_discarded_flood_are_delivered(fleet: Fleet, network: Network) -> None:
     host = network.gateway
     add_rule(host, "filter", "input", "udp dport 9 drop")
-    start_prompt_reader(fleet, host)
+    reads_path = start_prompt_reader(fleet, host)
     uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
     program = ("import socket\nsender = socket.socket(type=socket.SOCK_DGRAM)\n"
                "while True: sender.sendto(b'', ('127.0.0.1', 9))")
     fleet.start_process("flood", *host.prefix, sys.executable, "-c", program)
     delivered_count = uplink.send_datagrams(1000, burst_size=20)
-    check_promise(delivered_count == 1000, f"{delivered_count} are delivered")
+    check_promise(delivered_count == reads_path.stat().st_size, f"{delivered_count} are delivered")
 
 
 @known_issue("Some read datagrams of a UDP channel stay unknown")
 def test_datagrams_beside_unjoined_multicast_are_delivered(fleet: Fleet, network: Network) -> None:
     host, neighbor = network.gateway, attach_application_host(network)
-    start_prompt_reader(fleet, host)
+    reads_path = start_prompt_reader(fleet, host)
     uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
     program = ("import socket, time\nsender = socket.socket(type=socket.SOCK_DGRAM)\n"
                "while True: sender.sendto(b'', ('239.1.1.1', 9)); time.sleep(0.001)")
     fleet.start_process("multicast", *neighbor.prefix, sys.executable, "-c", program)
     delivered_count = uplink.send_datagrams(2000, burst_size=20)
-    check_promise(delivered_count == 2000, f"{delivered_count} are delivered")
+    check_promise(delivered_count == reads_path.stat().st_size, f"{delivered_count} are delivered")
 
 
 @known_issue("Some read datagrams of a UDP channel stay unknown")

@@ -1,6 +1,7 @@
 #include "daemon/channels/background_lister.h"
 
 #include <algorithm>
+#include <random>
 #include <system_error>
 
 #include "base/duration_math.h"
@@ -10,7 +11,7 @@
 namespace mpdgram::daemon {
 namespace {
 
-/// The thread pauses for this many times the duration of a listing.
+/// The thread pauses for about this many times the duration of a listing.
 constexpr int kListerPauseFactor = 30;
 constexpr Duration kMaxListerPause = 100ms;
 
@@ -47,6 +48,9 @@ std::optional<SocketListing> BackgroundLister::poll_listing(PortRange ports,
 }
 
 void BackgroundLister::serve_requests(const std::stop_token& stop_token) {
+  std::minstd_rand generator{
+      static_cast<std::uint32_t>(io::read_host_time().time_since_epoch().count())};
+  Duration previous_duration{};
   std::unique_lock lock{mutex_};
   while (condition_.wait(lock, stop_token, [&] { return requested_ports_.has_value(); })) {
     const PortRange ports = std::exchange(requested_ports_, std::nullopt).value_or(PortRange{});
@@ -58,8 +62,12 @@ void BackgroundLister::serve_requests(const std::stop_token& stop_token) {
     if (sockets) {
       listing_ = SocketListing{start_time, duration, ports, std::move(*sockets)};
     }
-    condition_.wait_for(lock, stop_token, std::min(kListerPauseFactor * duration, kMaxListerPause),
-                        [] { return false; });
+    // The shorter of two listings counts, since the thread may have been preempted.
+    const Duration min_duration = std::min(duration, std::exchange(previous_duration, duration));
+    const Duration mean_pause = std::min(kListerPauseFactor * min_duration, kMaxListerPause);
+    // At a fixed interval, the queue of a member that polls could always have the same size.
+    const int percentage = std::uniform_int_distribution{50, 150}(generator);
+    condition_.wait_for(lock, stop_token, mean_pause * percentage / 100, [] { return false; });
   }
 }
 

@@ -63,6 +63,10 @@ void ObservedSocket::take_sample(TimePoint now, std::optional<TimePoint> min_lis
     queue_.handle_sample(now, *sample);
   }
   lock.unlock();
+  if (sample && sample->queue_size == 0 && has_fast_samples()) {
+    group_->handle_empty_queue(sample_time - loopback_.measure_delay(sample_time),
+                               io::read_host_time(), sample->cookie);
+  }
   receivers_.update_groups(now);
   collect_arrivals(now, sample_time);
   collect_reads();

@@ -131,7 +131,7 @@ class ObservedSocket {
   RateLimiter& second_lookup_limiter_;
   RateLimiter& diversion_listing_limiter_;
   ConsumerQueue queue_;
-  std::shared_ptr<const ReceiverGroup> group_;
+  std::shared_ptr<ReceiverGroup> group_;
   SocketChecks checks_;
   StalledMemberFilter member_filter_{inspector_};
   Route route_ = Route::unknown;

@@ -53,6 +53,14 @@ void ReceiverGroup::update_members(TimePoint now, std::span<const ListedSocket> 
   }
 }
 
+void ReceiverGroup::handle_empty_queue(TimePoint start_time, TimePoint end_time,
+                                       std::uint64_t cookie) {
+  if (const auto entry = members_.find(cookie); entry != members_.end()) {
+    entry->second.empty_start_time = start_time;
+    entry->second.empty_end_time = end_time;
+  }
+}
+
 void ReceiverGroup::handle_closure(TimePoint now, std::uint64_t cookie) {
   const auto entry = members_.find(cookie);
   if (entry == members_.end()) {
@@ -91,7 +99,10 @@ Proof ReceiverGroup::prove_drained(const Member& member, TimePoint send_time) co
   // The queue of a hung application is never empty, and would have grown with the datagram.
   const bool is_constant =
       member.change_time <= send_time && update_time_ >= member.change_time + kInitialStallTimeout;
-  return member.listed_time == update_time_ && member.drain_time <= send_time && !is_constant
+  const bool was_empty =
+      member.empty_start_time > send_time && member.empty_end_time < send_time + kMaxStallTimeout;
+  return member.listed_time == update_time_ && !was_empty && member.drain_time <= send_time &&
+                 !is_constant
              ? Proof::pending
              : Proof::complete;
 }

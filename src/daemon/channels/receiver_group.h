@@ -20,6 +20,8 @@ class ReceiverGroup {
   void update_members(TimePoint now, std::span<const ListedSocket> sockets, Duration duration = {});
   /// The socket `cookie` was bound to the address, and has closed before `now`.
   void handle_closure(TimePoint now, std::uint64_t cookie);
+  /// A lookup between the two times has found the queue of the socket `cookie` empty.
+  void handle_empty_queue(TimePoint start_time, TimePoint end_time, std::uint64_t cookie);
   /// Proves that no socket other than `cookie` holds or has lost a datagram from `source`.
   [[nodiscard]] Proof prove_others_drained(std::uint64_t cookie, const SocketAddress& source,
                                            TimePoint send_time) const;
@@ -57,6 +59,9 @@ class ReceiverGroup {
     RingQueue<ConsumerBacklog::Entry> entries;
     TimePoint drain_time = kDistantPast;  ///< What it had queued at this time has been read.
     TimePoint wait_time = kNever;         ///< When its oldest unread datagram was first listed.
+    // Of the latest handle_empty_queue.
+    TimePoint empty_start_time = kDistantPast;
+    TimePoint empty_end_time = kDistantPast;
     // Each of these is the time of the latest update that showed the state.
     TimePoint listed_time = kDistantPast;
     TimePoint change_time = kDistantPast;  ///< The size of its queue had changed.

@@ -19,7 +19,7 @@ std::uint16_t get_local_port(const ListedSocket& socket) { return socket.local.p
 
 }  // namespace
 
-std::shared_ptr<const ReceiverGroup> ReceiverRegistry::find_or_create_group(
+std::shared_ptr<ReceiverGroup> ReceiverRegistry::find_or_create_group(
     const SocketAddress& destination, std::uint64_t cookie) {
   auto& group = groups_[destination];
   if (!group) {

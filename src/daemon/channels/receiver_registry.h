@@ -18,7 +18,7 @@ class ReceiverRegistry {
       : inspector_(inspector), lister_(std::move(lister)) {}
 
   /// Returns the group of the socket `cookie`. If that is new, the next update_groups is due.
-  [[nodiscard]] std::shared_ptr<const ReceiverGroup> find_or_create_group(
+  [[nodiscard]] std::shared_ptr<ReceiverGroup> find_or_create_group(
       const SocketAddress& destination, std::uint64_t cookie);
   /// Lists the sockets if that is due. Must directly follow SocketInspector::find_socket.
   void update_groups(TimePoint now);
