@@ -118,6 +118,30 @@ TEST(BulkFlowTest, OverloadAfterItsEndLeavesControlOnTime) {
             kPromisedRatio);
 }
 
+TEST(SlowLinkTest, ControlIsOnTimeBesideOverloadWithLongLifetime) {
+  for (const double rate_mbps : {0.2, 0.3}) {
+    const std::string tables = fmt::format(R"(
+      duration_s = 20
+      warmup_s = 8
+      traffic = [{{name = "control", priority = "high", rate_pps = 25, size_bytes = 100}},
+                 {{name = "sensor", rate_pps = 60, lifetime_ms = 400}}]
+      path = [{{name = "a", delay_ms = 25, jitter_ms = 2, rate_mbps = {}, queue_ms = 2000}}])",
+                                           rate_mbps);
+    EXPECT_GE(compute_mean_on_time_ratio({tables}, 6, "control"), kPromisedRatio) << rate_mbps;
+    // Control and feedback take 50 kbit/s, and the sensor offers 630.
+    EXPECT_GE(compute_mean_on_time_ratio({tables}, 6, "sensor"), 0.9 * (rate_mbps - 0.05) / 0.63);
+  }
+}
+
+TEST(PolicedLinkTest, NormalPriorityIsNotRefusedWhileLowIsSent) {
+  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 14
+    warmup_s = 6
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10, policer_mbps = 1.5}])"},
+                                       5, "sensor"),
+            kPromisedRatio);
+}
+
 TEST(SlowLinkTest, ControlIsOnTimeBesideSensorData) {
   constexpr std::string_view kLink = R"(
     duration_s = 20

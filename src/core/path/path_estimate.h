@@ -35,6 +35,7 @@ struct PathEstimate {
   Duration backlog_error{};
   /// For how long packets must wait whatever their queue budget, if positive.
   Duration drain_time{};
+  Duration long_drain_time{};  ///< See PathModel::get_long_drain_time.
   /// For how long the packet occupies the link.
   Duration link_time{};
   /// The mean deviation of delays from their predictions.

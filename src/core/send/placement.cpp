@@ -9,6 +9,8 @@ using path::PathEstimate;
 /// The longest backlog that a packet of `low`, and of any other priority, joins.
 constexpr Duration kLowQueueBudget = 25ms;
 constexpr Duration kQueueBudget = 40ms;
+/// The same including the packet, so that a buffer of 50 ms still takes a higher priority.
+constexpr Duration kMaxBufferUse = 45ms;
 /// The range of that for a large batch with a long lifetime. Jitter adds to the maximum.
 constexpr Duration kMaxLargeBatchQueueBudget = 10ms;
 constexpr Duration kMinLargeBatchQueueBudget = 2ms;
@@ -40,11 +42,15 @@ Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch
   // A large batch with time for another round trip does not rely on a rate that was not measured.
   const bool awaits_measurement = is_background && has_time;
   const Duration backlog = awaits_measurement ? path.max_backlog : path.backlog;
-  Duration budget = batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget;
-  if (now < shortest.expiry && shortest.remaining_time <= kMaxUrgentLifetime &&
-      batch.lifetime > kMaxUrgentLifetime) {
-    // An urgent datagram must still be on time behind the backlog and this packet.
-    const Duration margin = path.link_time + 4 * path.jitter + kMinLargeBatchQueueBudget;
+  Duration budget = std::clamp(kMaxBufferUse - path.link_time, kMaxLargeBatchQueueBudget,
+                               batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget);
+  const bool outlives_others =
+      now < shortest.expiry &&
+      batch.lifetime > std::max(shortest.remaining_time + kMinSlack / 2, kMaxUrgentLifetime);
+  if (outlives_others) {
+    // A datagram with the shortest lifetime must still be on time behind the backlog and this
+    // packet.
+    const Duration margin = 2 * path.link_time + 4 * path.jitter + kMinLargeBatchQueueBudget;
     budget = std::clamp(compute_least_slack(now, shortest, path, estimates) - margin,
                         kMinLargeBatchQueueBudget, budget);
   }
@@ -58,7 +64,11 @@ Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch
       excess = std::max<Duration>(excess, 1ms);
     }
   }
-  return std::max({path.drain_time, path.get_token_wait(), backlog - budget, excess});
+  // Admission bounds the queue only for packets with the shortest lifetime.
+  const Duration long_drain_time =
+      outlives_others && batch.lifetime > kDefaultLifetime ? path.long_drain_time : 0s;
+  return std::max(
+      {long_drain_time, path.drain_time, path.get_token_wait(), backlog - budget, excess});
 }
 
 Duration estimate_rise(const PathEstimate& path) {

@@ -14,6 +14,13 @@ constexpr Duration kSpikeMemory = 600ms;
 /// A link that was busy for the first time is left idle for the second.
 constexpr Duration kMaxBusyPeriod = 400ms;
 constexpr Duration kIdlePeriod = 2ms;
+/// A settled delay this far above the least one may hide an own queue, so the excess adds to that.
+constexpr Duration kMinHiddenQueue = 8ms;
+constexpr Duration kMaxExtraIdlePeriod = 100ms;
+/// The hidden queue is an error of a few packets, so at most the link time of these bytes is added.
+constexpr double kMaxHiddenBytes = 3000;
+/// The least delay may hide one too, so this often the longest period applies whatever the excess.
+constexpr Duration kFullIdleInterval = 3s;
 /// Above this utilization, a queue is the subflow's own.
 constexpr double kFullUtilization = 0.7;
 /// A link that releases packets in groups seems faster than it is. So each rate is bounded by one
@@ -75,14 +82,39 @@ void PathModel::predict_outstanding(TimePoint now, SentPackets& packets, PeerTim
 }
 
 void PathModel::predict_next(SentPacket& packet) {
-  idle_time_ = get_backlog(packet.send_time) > 0s ? idle_time_ : packet.send_time;
+  if (const TimePoint now = packet.send_time; get_backlog(now) <= 0s) {
+    idle_time_ = now;
+    const PeerTime start = to_peer_time(now, get_settled_delay());
+    idle_duration_ += start - std::max(earliest_end_, start - kMaxExtraIdlePeriod);
+    if (compute_extra_idle_period(now) <= 0s) {
+      full_idle_time_ = now - full_idle_time_ < kFullIdleInterval ? full_idle_time_ : now;
+      extra_idle_time_ = now;
+      idle_duration_ = 0s;
+    }
+  }
   extend_chains(packet, get_capacity(packet.send_time));
+}
+
+Duration PathModel::compute_extra_idle_period(TimePoint now) const {
+  Duration period =
+      std::min(from_seconds(kMaxHiddenBytes / get_capacity(now)), kMaxExtraIdlePeriod);
+  if (now - full_idle_time_ < kFullIdleInterval) {
+    period = std::min(period, get_settled_delay() - get_base_delay() - kMinHiddenQueue);
+  }
+  return std::max<Duration>(period - idle_duration_, 0s);
 }
 
 Duration PathModel::get_drain_time(TimePoint now) const {
   return now - idle_time_ < kMaxBusyPeriod
              ? 0s
              : earliest_end_ + kIdlePeriod - to_peer_time(now, get_settled_delay());
+}
+
+Duration PathModel::get_long_drain_time(TimePoint now) const {
+  return now - extra_idle_time_ < kMaxBusyPeriod
+             ? 0s
+             : earliest_end_ + kIdlePeriod + compute_extra_idle_period(now) -
+                   to_peer_time(now, get_settled_delay());
 }
 
 void PathModel::extend_chains(SentPacket& packet, double capacity) {

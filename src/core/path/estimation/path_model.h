@@ -35,6 +35,8 @@ class PathModel {
   /// Returns for how long to withhold packets so that the link becomes idle. It is positive only
   /// after a long busy period, in which the own queue would otherwise pass for the path's delay.
   [[nodiscard]] Duration get_drain_time(TimePoint now) const;
+  /// The same for packets with time to wait. It also empties a queue that already passes for delay.
+  [[nodiscard]] Duration get_long_drain_time(TimePoint now) const;
   /// Returns the likely arrival of an empty packet that is sent at `now`.
   [[nodiscard]] PeerTime predict_arrival(TimePoint now) const {
     return std::max({likely_end_, earliest_end_, to_peer_time(now, get_current_delay())});
@@ -73,6 +75,8 @@ class PathModel {
   [[nodiscard]] const DelayStatistics& get_error() const { return error_; }
 
  private:
+  /// Returns for how much longer the link must be idle to empty a hidden queue.
+  [[nodiscard]] Duration compute_extra_idle_period(TimePoint now) const;
   void extend_chains(SentPacket& packet, double capacity);
 
   LinkMeter link_;
@@ -87,7 +91,10 @@ class PathModel {
   /// The ends of the two chains: the likely and the earliest arrival of the latest packet sent.
   PeerTime likely_end_ = kDistantPeerPast;
   PeerTime earliest_end_ = kDistantPeerPast;
-  TimePoint idle_time_ = kDistantPast;  ///< When a packet was last sent without a backlog.
+  TimePoint idle_time_ = kDistantPast;        ///< When a packet was last sent without a backlog.
+  TimePoint extra_idle_time_ = kDistantPast;  ///< When an extra idle period last ended.
+  Duration idle_duration_{};                  ///< For how long the link has been idle since.
+  TimePoint full_idle_time_ = kDistantPast;   ///< When the longest idle period last ended.
   Duration cross_delay_{};
   WindowedMinimum<2> current_delay_{15ms};
   WindowedMinimum<2> settled_delay_{500ms};
