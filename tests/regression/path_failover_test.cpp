@@ -137,6 +137,16 @@ TEST(PathFailoverTest, StandbyTakesOverInTimeWithHeavyJitter) {
   EXPECT_GE(ratio, kPromisedRatio);
 }
 
+TEST(PathFailoverTest, LightTrafficSkipsSecondModemThatDiesWithTheFirst) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4
+    robots = 100
+    traffic = [{rate_pps = 10}]
+    path = [{name = "a", delay_ms = 15}, {name = "b", delay_ms = 20}, {name = "c", delay_ms = 30}]
+    event = [{at_s = 3, path = "a", state = "blackhole"}, {at_s = 3, path = "b", state = "blackhole"}])"});
+  EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
 TEST(PathFailoverTest, CommandsSurvivePathDeathWithHeavyJitter) {
   const Report report = simulate_parts({R"(
     duration_s = 4.6

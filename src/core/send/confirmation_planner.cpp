@@ -92,7 +92,7 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const PathEstimates& estimat
     plan_marker(path, *path::find_path(paths_, fastest->slot));
   }
   if (timing.probes_fallbacks) {
-    plan_fallback_probes(now, estimates);
+    plan_fallback_probes(now, now, estimates);
   }
   if (timing.probes_alternatives) {
     plan_alternative_probes(now, estimates);
@@ -102,8 +102,12 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const PathEstimates& estimat
   plan_time_ = latest_time_ + timing.interval / 2 - std::min(max_rtt, kDefaultLifetime);
 }
 
-void ConfirmationPlanner::request_confirmation(TimePoint now, const path::Path& path) {
-  add_confirmation(now, path, now + path.get_liveness().predict_rtt(), true);
+void ConfirmationPlanner::request_confirmation(TimePoint now, TimePoint send_time,
+                                               const path::Path& path, const Timing& timing) {
+  add_confirmation(now, path, send_time + path.get_liveness().predict_rtt(), true);
+  if (timing.probes_fallbacks) {
+    plan_fallback_probes(now, send_time, {path::PathEstimate{.slot = path.slot}});
+  }
 }
 
 void ConfirmationPlanner::plan_alternative_probes(TimePoint now, const PathEstimates& estimates) {
@@ -118,12 +122,13 @@ void ConfirmationPlanner::plan_alternative_probes(TimePoint now, const PathEstim
   }
 }
 
-void ConfirmationPlanner::plan_fallback_probes(TimePoint now, const PathEstimates& estimates) {
+void ConfirmationPlanner::plan_fallback_probes(TimePoint now, TimePoint send_time,
+                                               const PathEstimates& estimates) {
   for (const auto& path : paths_) {
     if (path->get_liveness().is_responsive(now) && !path->is_disabled() &&
         !path->properties.is_metered &&
         std::ranges::count(estimates, path->slot, &path::PathEstimate::slot) == 0) {
-      request_probe(now, path->slot);
+      request_probe(send_time, path->slot);
     }
   }
 }
@@ -184,7 +189,8 @@ void ConfirmationPlanner::plan_frame_probe(TimePoint now, const path::Path& path
   if (const auto frame_time = frames_.predict_frame(
           std::max(earliest, std::max(probed_frame_time_, now) + half_period))) {
     probed_frame_time_ = *frame_time;
-    add_confirmation(now, path, *frame_time + offset, true);
+    request_confirmation(now, *frame_time + offset - path.get_liveness().predict_rtt(), path,
+                         timing);
   }
 }
 

@@ -58,8 +58,9 @@ class ConfirmationPlanner {
   void plan_probe(TimePoint now, const PathEstimates& estimates, const Timing& timing);
   /// Plans a probe on `path` for the next frame of light traffic that has none.
   void plan_frame_probe(TimePoint now, const path::Path& path, const Timing& timing);
-  /// Probes `path` at once, for a batch that was not predicted.
-  void request_confirmation(TimePoint now, const path::Path& path);
+  /// Probes `path` at `send_time` for a light batch, and its fallbacks if `timing` requires that.
+  void request_confirmation(TimePoint now, TimePoint send_time, const path::Path& path,
+                            const Timing& timing);
   /// Adds a probe that no batch waits for, unless `slot` has a planned one.
   void request_probe(TimePoint time, PathSlot slot);
   /// Returns the path of a planned probe that is due, or null.
@@ -102,7 +103,7 @@ class ConfirmationPlanner {
   void add_confirmation(TimePoint now, const path::Path& path, TimePoint time, bool needs_probe);
   void plan_alternative_probes(TimePoint now, const PathEstimates& estimates);
   /// Probes the unused, unmetered paths, unless they already have a planned probe.
-  void plan_fallback_probes(TimePoint now, const PathEstimates& estimates);
+  void plan_fallback_probes(TimePoint now, TimePoint send_time, const PathEstimates& estimates);
   void plan_marker(const path::Path& path, const path::Path& fastest);
 
   const path::Paths& paths_;
