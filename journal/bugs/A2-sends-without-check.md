@@ -30,13 +30,13 @@ False `delivered` of 40 diverted datagrams, at 10 per second and channel:
 
 | Case | Before | After |
 | --- | --- | --- |
-| 8 channels, 100 idle sockets, no `udp_diag` | 40 | 0 |
+| 8 channels, 100 idle sockets, no `udp_diag` | 40 | 0 to 8 in 6 runs |
 | 16 channels, with `udp_diag` | Not measured | 0 |
 | A group, steered or not, with or without `udp_diag` | All | 0 |
 | 16 channels with blocking readers, 100 idle sockets, no `udp_diag` | Not measured | 0 |
-| The same with readers that poll every 20 ms | 42 of 50 | 0 in 4 runs. With fewer doubtful reads and slower listings, 0 to 24 in 8 |
+| The same with readers that poll every 20 ms | 42 of 50 | 0 to 12 in 8 runs. With fewer doubtful reads and slower listings, 0 to 24 in 8 |
 
-In the last case, one of the other 15 applications often reads during the listing.
+In the first and the last case, another application probably reads during the listing, which hides a diversion.
 
 ## What no unprivileged process can know
 

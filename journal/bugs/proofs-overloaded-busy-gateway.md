@@ -59,7 +59,7 @@ Four alternating runs on a quiet machine, with the three together. The wait for 
 
 A model that tested the thread found that up to 37 of 8,400 read datagrams of a group with polling members were `unknown` on an overloaded host. Probably its
 pause was then always 100 ms, a multiple of their interval, so no listing showed a smaller queue. The pause is now random, and a worker's own
-sample of an empty member counts too.
+sample of an empty member counts too. Six later runs showed it neither with nor without this.
 
 ## Test
 
