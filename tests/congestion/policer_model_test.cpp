@@ -73,6 +73,24 @@ TEST_F(PolicerModelTest, MeasuresDepthThatOnlyLargeFramesExceed) {
   EXPECT_GT(bucket.rate_error, 0.1);
 }
 
+TEST_F(PolicerModelTest, LaterLossDoesNotHideTruncatedKeyframe) {
+  bool is_measured = false;
+  const auto send_packets = [&](int count, estimation::PacketStatus status) {
+    for (; count > 0; --count) {
+      is_measured |= model.add_resolution(
+          now, {.send_time = now, .size = kPacketSize, .status = status}, 100e3, false);
+    }
+  };
+  send_packets(11, estimation::PacketStatus::acknowledged);
+  send_packets(14, estimation::PacketStatus::missing);
+  now += 5ms;
+  send_packets(1, estimation::PacketStatus::acknowledged);
+  send_packets(1, estimation::PacketStatus::missing);
+  now += 50ms;
+  send_packets(5, estimation::PacketStatus::acknowledged);
+  EXPECT_TRUE(is_measured);
+}
+
 TEST_F(PolicerModelTest, PauseThatFillsBucketDoesNotLowerMeasuredRate) {
   const LossRule policer = make_policer(240e3, 100e3);
   for (const Duration pause : {3000ms, 1700ms, 0ms}) {
