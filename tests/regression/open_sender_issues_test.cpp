@@ -68,19 +68,6 @@ TEST(OpenSenderIssueTest, LargeFleetThatStartsOnFullShortBufferTransmitsOnlyWhat
                     report.get_number("/sent_on_time_ratio"), 0.98);
 }
 
-TEST(OpenSenderIssueTest, TwoOverloadedHopsDropUnderTwoPercent) {
-  const double ratio = compute_mean(
-      {kMixedTraffic, R"(
-    duration_s = 10
-    warmup_s = 3
-    robots = 12
-    bottleneck = [{name = "hop-a", rate_mbps = 6, queue_ms = 20}, {name = "hop-b", rate_mbps = 6, queue_ms = 20}]
-    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["hop-a"]},
-            {name = "b", delay_ms = [25, 40], jitter_ms = 3, rate_mbps = 10, via = ["hop-b"]}])"},
-      6, [](const Report& report) { return report.get_number("/sent_on_time_ratio"); });
-  expect_known_miss("Short shared buffers drop transmitted datagrams", ratio, 0.98);
-}
-
 TEST(OpenSenderIssueTest, VideoStaysOffPathWithUnknownPolicer) {
   const double ratio = compute_mean_on_time_ratio({R"(
     duration_s = 5

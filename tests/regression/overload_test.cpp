@@ -35,16 +35,20 @@ TEST(DrivenOverloadTest, EvenTrafficDoesNotOverfillItsOwnLink) {
 }
 
 TEST(ShortBufferTest, RobotsThatStartOnFullBufferTransmitOnlyWhatArrives) {
-  const Report report = simulate_parts({kMixedTraffic, R"(
+  constexpr std::string_view kScenario = R"(
     duration_s = 10
     warmup_s = 4
     robots = 20
     group = [{start_s = 0.5}]
     bottleneck = [{name = "hop", rate_mbps = 15.5, queue_ms = 20}]
     path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["hop"]},
-            {name = "b", delay_ms = [25, 40], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}])"});
-  EXPECT_GE(get_sent_on_time_ratio(report), 0.98);
-  EXPECT_GE(report.get_number("/bottlenecks/hop/utilization"), 0.9);
+            {name = "b", delay_ms = [25, 40], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}])";
+  for (int seed = 211; seed < 231; ++seed) {
+    SCOPED_TRACE(seed);
+    const Report report = simulate_parts({kMixedTraffic, kScenario}, seed);
+    EXPECT_GE(get_sent_on_time_ratio(report), 0.98);
+    EXPECT_GE(report.get_number("/bottlenecks/hop/utilization"), 0.9);
+  }
 }
 
 TEST(ShortBufferTest, RobotKeepsItsShareBesideBulkFlows) {
@@ -70,6 +74,18 @@ TEST(ShortBufferTest, TwoOverloadedHopsDropFewDatagrams) {
   EXPECT_GE(compute_mean({kMixedTraffic, kScenario}, 4, get_sent_on_time_ratio), 0.97);
   // The hops carry 52% of the load.
   EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, kScenario}, 4), 0.9 * 0.52);
+}
+
+TEST(ShortBufferTest, TwoOverloadedHopsDropUnderTwoPercent) {
+  const double ratio = compute_mean({kMixedTraffic, R"(
+    duration_s = 10
+    warmup_s = 3
+    robots = 12
+    bottleneck = [{name = "hop-a", rate_mbps = 6, queue_ms = 20}, {name = "hop-b", rate_mbps = 6, queue_ms = 20}]
+    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["hop-a"]},
+            {name = "b", delay_ms = [25, 40], jitter_ms = 3, rate_mbps = 10, via = ["hop-b"]}])"},
+                                    6, get_sent_on_time_ratio);
+  EXPECT_GE(ratio, 0.98);
 }
 
 TEST(ShortBufferTest, RadioLossFromTheStartIsTolerated) {

@@ -32,6 +32,17 @@ Duration compute_large_batch_budget(const PathEstimate& path, Duration slack) {
                     kMaxLargeBatchQueueBudget + 3 * path.jitter);
 }
 
+/// Admission does not allow for the spacing of packets, so it uses only the batch's spare time.
+Duration compute_spacing_wait(TimePoint now, const PathEstimate& path, const QueuedBatch& batch) {
+  if (path.limit.spacing_wait == 0s) {
+    return 0s;
+  }
+  const Duration link_time =
+      from_seconds(static_cast<double>(batch.remaining_bytes) / path.capacity);
+  return std::min(path.limit.spacing_wait,
+                  batch.deadline - now - path.predicted_delay - link_time - kMinSlack);
+}
+
 Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch& batch,
                       const SendQueue& queue, const PathEstimates& estimates) {
   const ShortestLifetime& shortest = queue.get_shortest_lifetime();
@@ -67,8 +78,8 @@ Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch
   // Admission bounds the queue only for packets with the shortest lifetime.
   const Duration long_drain_time =
       outlives_others && batch.lifetime > kDefaultLifetime ? path.long_drain_time : 0s;
-  return std::max(
-      {long_drain_time, path.drain_time, path.get_token_wait(), backlog - budget, excess});
+  return std::max({long_drain_time, path.drain_time, path.get_token_wait(),
+                   compute_spacing_wait(now, path, batch), backlog - budget, excess});
 }
 
 Duration estimate_rise(const PathEstimate& path) {

@@ -30,6 +30,8 @@ struct SendLimit {
   /// If not 0, each packet waits for `tokens`, which grow by this many bytes per second.
   double policed_rate = 0;
   double tokens = 0;
+  /// For how long a packet with enough slack waits, so that it does not overflow a short buffer.
+  Duration spacing_wait{};
   /// False if no packet may be sent until feedback arrives.
   bool has_window = true;
   /// Set while the controller watches for the onset of overload.
