@@ -35,6 +35,22 @@ What failed, on 6 to 10 seeds:
 - Trusting the detector at any loss ratio took heavy loss on a modem for an overflow by chance. From 2 s after its end, 89% were on time. The search found that.
 - Controlling the mean delay instead of the standing one gained nothing.
 
+### Spaced packets
+
+Two hops still dropped over 2%, because whole frames collide at any mean rate. Percent on time of those transmitted, and of those offered, on 12 to 60 seeds:
+
+| Change | Two hops | 20 robots start on the buffer |
+| --- | --- | --- |
+| Before | 97.8, 51.4 | 98.7, 43.9 |
+| A target of 6 ms instead of 8 | 98.4, 50.5 | 98.9, 43.7 |
+| Any loss at a queue lowers the target | 97.8, 51.5 | 98.8, 43.8 |
+| After an overflow, the detector counts up to 30% loss | 97.9, 51.4 | 99.0, 43.8 |
+| `PacketSpacer` | 98.7, 51.8 | 98.8, 43.7 |
+| **The last two** | 98.9, 51.5 | 99.3, 43.4 |
+
+The lower target only refuses more. The worst of 60 starts still has 97.4%, and 60 robots have 94% from 2 to 5.5 s after theirs, as before.
+`RobotsThatStartOnFullBuffer...` now applies its limits to each of 20 seeds.
+
 ## Test
 
 `ShortBufferTest` in `tests/regression/overload_test.cpp`, and `LossTrendTest.LossOfOnlyLargePacketsSinceStartNeedsThreeExperiments`.
