@@ -176,7 +176,7 @@ PolicerModel::Fit PolicerModel::replay_history(double min_rate, double max_rate)
 void PolicerModel::set_bucket(TimePoint now, Bucket bucket) {
   bucket_ = {std::max(bucket.rate, kMinRate), std::max(bucket.depth, 3 * kSegmentSize),
              std::max(bucket.rate_error, kMinRateError)};
-  drops_excess_ = false;
+  drops_excess_ = has_refused_ = false;
   reset_time_ = token_time_ = now;
   new_loss_count_ = 0;
   tokens_ = age_ = recent_losses_ = min_recent_losses_ = 0;
@@ -194,7 +194,9 @@ void PolicerModel::handle_packet_sent(TimePoint now, double size) {
     // Large frames use up the tokens at any rate, so the growth needs a bound.
     age_ = std::min(age_ + size / bucket_.rate, 3 * doubling_seconds);
     // A rate that may be 16% too low grows by half each second, and a precise one hardly at all.
-    const double growth = 20 * bucket_.rate_error * bucket_.rate_error * age_;
+    // While nothing is refused, a higher rate gains too little for the frames that its test breaks.
+    const double growth =
+        (drops_excess_ && !has_refused_ ? 5 : 20) * bucket_.rate_error * bucket_.rate_error * age_;
     rate_ = bucket_.rate * (1 - kMinRateError + growth + std::pow(age_ / doubling_seconds, 8));
   }
   assert(tokens_ <= bucket_.depth && rate_ > 0);

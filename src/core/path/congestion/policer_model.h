@@ -24,6 +24,9 @@ class PolicerModel {
   void set_bucket(TimePoint now, Bucket bucket);
   void handle_packet_sent(TimePoint now, double size);
 
+  /// Takes a batch that got would_block.
+  void handle_refusal() { has_refused_ = true; }
+
   /// The age determines when the next higher rate is tested. See `age_`.
   [[nodiscard]] double get_age() const { return age_; }
   void set_age(double age) { age_ = age; }
@@ -78,6 +81,7 @@ class PolicerModel {
   int countdown_ = 0;
   Bucket bucket_;
   bool drops_excess_ = false;  ///< Losses have measured `bucket_`, so it is no shaper.
+  bool has_refused_ = false;   ///< Since the latest measurement.
   double rate_ = 0;
   double tokens_ = 0;
   TimePoint token_time_ = kDistantPast;
