@@ -25,9 +25,10 @@ Any run among the latest 40 entries counts. Simulated, 20 seeds, percent on time
 | Before, with [the fix of the link rate](N-jitter-collapses-link-rate.md) | 99.637 | 97.79 | 53.67 |
 | **Any recent run** | 99.643 | 97.79 | 53.64 |
 | And half the early growth of the rate | 99.650 | | |
+| **Instead a quarter of it, until a batch is refused** | 99.651 | | |
 | A new measurement keeps the part of the known depth that was unused | | | 53.64 |
 
-The gain is small, and the target's own seed is only just met. Slower growth was not kept, because it doubled the refusals.
+The gain is small, and the target's own seed is only just met. Small changes elsewhere move that seed between 99.59 and 99.62%. A run has 4 refusals instead of 2.
 
 From 1 to 4 s after a policer's end, 94.7% are still on time (10 seeds). Trains every 1 or 0.5 s, but only below half a packet of tokens so that they waste none, gave 86.6 and 85.7%.
 

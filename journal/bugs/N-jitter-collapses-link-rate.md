@@ -33,3 +33,6 @@ Simulated means of 20 seeds (10 where marked †). The first two columns are ref
 ## Cost
 
 On those slow links, 71.7 instead of 71.9% of all datagrams are on time.
+
+A first train of three packets can measure twice the rate. Counting its first pair with up to two deviations also left no refusals, but gained nothing measurable,
+and the seeds of two public targets then missed their limits by 0.01 and 0.03 points. It was not kept.
