@@ -14,10 +14,10 @@ The driver took the block to be unaware of the failure unless one of its waits h
 
 ## Fix
 
-The driver cancels only after 2 s, and not at all if a wait has raised the failure and the block has left its `await` since.
+The driver cancels only after 2 s, and not at all if the failure's traceback has a frame of the block.
 
 A first version cancelled at once if no task had left its `await`, and never if the block had. A second tester showed that this hangs
-a loop with two waits, and cuts off an async generator, whose position is not visible.
+a loop with two waits, and cuts off an async generator, whose position is not visible. A third showed the same hang beside a receiving task, so no position is compared any more.
 
 ## Test
 

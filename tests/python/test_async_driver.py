@@ -129,6 +129,20 @@ async def test_exception_in_event_handler_interrupts_no_cleanup(
 
 
 @run_in_event_loop
+async def test_exception_in_event_handler_that_reached_block_allows_long_cleanup(pair):
+    record_end_of_cleanup = mock.Mock()
+    with pytest.raises(ZeroDivisionError):
+        async with mpdgram.AsyncDriver(pair.gateway, on_event=lambda event: 1 / 0) as driver:
+            pair.robot.abort()
+            try:
+                await asyncio.wait_for(driver.receive(), TIMEOUT_S)
+            finally:
+                await asyncio.sleep(2.2)
+                record_end_of_cleanup()
+    record_end_of_cleanup.assert_called_once()
+
+
+@run_in_event_loop
 async def test_exception_in_event_handler_ends_polling_loop(pair):
     deadline = time.monotonic() + 10
     with pytest.raises(ZeroDivisionError):
@@ -141,11 +155,14 @@ async def test_exception_in_event_handler_ends_polling_loop(pair):
     assert isinstance(receiver.exception(), ZeroDivisionError)
 
 
+@pytest.mark.parametrize("receiver_count", [0, 1])
 @run_in_event_loop
-async def test_exception_in_event_handler_ends_a_later_wait(pair):
+async def test_exception_in_event_handler_ends_a_later_wait(pair, receiver_count):
     deadline = time.monotonic() + 10
     with pytest.raises(ZeroDivisionError):
-        async with mpdgram.AsyncDriver(pair.gateway, on_event=lambda event: 1 / 0):
+        async with mpdgram.AsyncDriver(pair.gateway, on_event=lambda event: 1 / 0) as driver:
+            asyncio.gather(*[driver.receive() for _ in range(receiver_count)],
+                           return_exceptions=True)
             pair.robot.abort()
             while not pair.gateway.is_closed:
                 await asyncio.sleep(0.001)

@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+import traceback
 from typing import Any
 
 # The time in seconds for a cleanup, such as stopping the motors, that a ClosedError has started or
@@ -9,29 +10,28 @@ from typing import Any
 _CLEANUP_TIMEOUT = 2
 
 
-def _get_await_position(task: asyncio.Task[Any]) -> list[tuple[object, int]]:
-    """Return the code and the instruction offset of each coroutine in which `task` is suspended."""
-    position: list[tuple[object, int]] = []
+def _get_frames(task: asyncio.Task[Any]) -> set[object]:
+    """Return the frame of each coroutine in which `task` is suspended."""
+    frames: set[object] = set()
     coroutine: Any = task.get_coro()
     while frame := getattr(coroutine, "cr_frame", None):
-        position.append((frame.f_code, frame.f_lasti))
+        frames.add(frame)
         coroutine = coroutine.cr_await
-    return position
+    return frames
 
 
 class BlockCanceller:
-    """Cancels `task` after _CLEANUP_TIMEOUT, unless the failure has reached it."""
+    """Cancels `task` after _CLEANUP_TIMEOUT, unless `failure` has reached it."""
 
-    def __init__(self, task: asyncio.Task[Any]) -> None:
+    def __init__(self, task: asyncio.Task[Any], failure: Exception) -> None:
         self._task = task
-        self._initial_position = _get_await_position(task)
-        self._is_failure_raised = False
+        self._failure = failure
+        self._initial_frames = _get_frames(task)
         self._has_cancelled = False
         self._timer = task.get_loop().call_later(_CLEANUP_TIMEOUT, self._cancel_task)
 
     def record_raised_failure(self) -> None:
         """Call it in each task that gets the failure from a waiting call."""
-        self._is_failure_raised = True
         if asyncio.current_task() is self._task:
             self._timer.cancel()
 
@@ -42,6 +42,7 @@ class BlockCanceller:
             self._task.uncancel()
 
     def _cancel_task(self) -> None:
-        # If another task has passed the failure on, as in asyncio.wait_for, the block has moved.
-        if not self._is_failure_raised or _get_await_position(self._task) == self._initial_position:
+        # Another task may have passed the failure on, as in asyncio.wait_for.
+        reached_frames = {frame for frame, _ in traceback.walk_tb(self._failure.__traceback__)}
+        if reached_frames.isdisjoint(self._initial_frames | _get_frames(self._task)):
             self._has_cancelled = self._task.cancel()

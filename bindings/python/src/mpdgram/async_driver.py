@@ -174,7 +174,7 @@ class AsyncDriver:
             self._failure = error
             self._endpoint.abort()
             if self._block_task is not None:
-                self._canceller = BlockCanceller(self._block_task)
+                self._canceller = BlockCanceller(self._block_task, error)
 
     def _wake_waiters(self) -> None:
         waiters, self._waiters = self._waiters, []
