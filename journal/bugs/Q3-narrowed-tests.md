@@ -16,7 +16,7 @@ A model that read the project's history.
 | Stall detection | 300 ms after a daemon's start | Kept: it is the documented limit |
 | Pipeline delay, and the hold of `high` | Replaced with the product's behaviour | A frame [over 500 ms and its lifetime](W9-corrupted-or-stale-picture.md) is dropped again. `high` is never held beside a lower priority, and alone for at most 8 ms |
 | `silent_reset` | Bursts of work extended the limit without bound | Only the burst in which the limit ends does |
-| `test_video.py` | A lifetime of 1,000 ms | Kept, because hosts stall in CI. Simulations judge the 150 ms |
+| `test_video.py` | A lifetime of 1,000 ms | Kept, because hosts stall in CI. Simulations judge datagrams at 150 ms, but no test bounds the incomplete frames at that lifetime |
 | Fairness of two paths through one cell | A mean of six seeds, with an easier mix | Not restored |
 | The log of an outage | Downlink traffic was added | Restored |
 | Fuzzing in CI | 15 s instead of 30 | Restored |

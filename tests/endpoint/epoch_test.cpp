@@ -100,6 +100,18 @@ TEST_F(EpochTest, RaisedEpochWaitsUntilItIsReserved) {
   EXPECT_EQ(get_connected_epoch(), 5001U);
 }
 
+TEST_F(EpochTest, EpochWithMarginWaitsUntilItIsReserved) {
+  history.record_epoch({}, 5000);
+  fleet.start_robot(0);
+  fleet.robots[0].get_core().set_epoch_limit(5255);
+  fleet.run_for(1s);
+  EXPECT_TRUE(fleet.robots[0].find_events<Connected>().empty());
+  fleet.robots[0].get_core().set_epoch_limit(10'255);
+  fleet.run_for(100ms);
+  EXPECT_GT(get_connected_epoch(), 9900U);
+  EXPECT_LE(get_connected_epoch(), 10'001U);
+}
+
 TEST_F(EpochTest, RobotThatDeclinesGatewaysClockKeepsItsEpoch) {
   fleet.robots[0].config.accepts_clock_epoch = false;
   fleet.run_for(60s);

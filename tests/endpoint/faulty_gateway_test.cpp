@@ -229,8 +229,9 @@ TEST(SparseSenderTest, GatewayWithSixPercentLossLosesItsRobotsInMedianOfFiveSeco
 }
 
 TEST(SparseSenderTest, GatewayWithSixPercentLossLosesItsRobotsWithinFiveSeconds) {
-  const Duration time =
-      std::max(measure_departure_time(40ms, 6s, 1), measure_departure_time(100ms, 6s, 1));
+  const Duration time_at_25_pps = measure_departure_time(40ms, 12s, 1);
+  EXPECT_LE(time_at_25_pps, 11s);
+  const Duration time = std::max(time_at_25_pps, measure_departure_time(100ms, 6s, 1));
   expect_known_issue("Robots that send little leave a gateway with 6 to 8% loss slowly", time <= 5s,
                      "robots remain after 5 s");
 }
