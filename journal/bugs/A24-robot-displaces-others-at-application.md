@@ -33,33 +33,15 @@ of the destination.
 
 On a gateway with several robots, a single burst can use only three quarters of the application's buffer.
 
-## The onset of a flood
+## What stays open
 
-The onset of a flood could still stall an application with a large buffer for all robots. With a flood of 20,000 per second and an application that reads
+The onset of a flood can stall an application with a large buffer for all robots. With a flood of 20,000 per second and an application that reads
 10,000 on a whole core, the other robots got 99.8 to 100% over the next 6 s. They got 100% if the application had half a core, and 82 and 91% with a third.
 Robots that started 5 s later then got 100%. Linux shows no read until a whole backlog is read, so such an application looks like one that has paused,
 whose large buffer the daemon must fill (`ConsumerShareTest.OnsetOfFloodDoesNotStopOthers`).
 Without the exemption for a backlog that grows eightfold between two reads, that test lost 478 of 10,000 instead of 2,953. That still fails, and
 would limit a busy robot after every pause of its application, so it was not kept.
 
-Each batch of such an application is larger than the previous one by the ratio of the rates, so the limit must hold before the overload shows. A robot's
-backlog is now limited to what was read of it in the last two stall timeouts, which covers a pause, plus a burst. The burst is 256 datagrams, or what the
-application was seen to read in 100 ms. The limit applies to an application that reads promptly, or whose latest read left twice as much as it took.
-
-| Step | Loss of the other robot in a model of the test, ms |
-| --- | --- |
-| Before | 2,945 |
-| The limit | 154 to 389. It ended with the next read, and the other robot then had the most unread and got a window |
-| It lasts until the application catches up, and the robots behind a flood get no window | 0 |
-
-With real processes, the limit first did nothing: it needed a second flow, and the flood began before any other. With an application that reads about 3,600
-per second, the other robots now got 100% three times (before: 70, 70 and 96%), and 98.5 to 100% if the flood began later (88 to 99%).
-In the model, readers that poll or pause for 80 ms, and bursts of 1,000 datagrams to a fast reader, lose no more than before.
-
-Tests: `ConsumerShareTest.OnsetOfFloodDoesNotStopOthers` and `ConsumerShareTest.BusyRobotLosesNothingInPausesOfApplication`. The cost: a robot's first
-burst of over 256 datagrams loses its excess if the application pauses just then.
-
-## What stays open
-
-An application that reads 1,000 datagrams per second needs 256 ms for that burst, and the others lose about 0.2 s. At 300 per second, they lose 1 to 4 s
-(`ConsumerShareTest.OnsetOfFloodDoesNotStopOthersAtVerySlowApplication`). A smaller burst would drop parts of frames.
+A second attempt ([patch](../patches/backlog-limit.patch)) limited each robot's backlog to what had recently been read of it, plus 256 datagrams. With an application that
+reads about 3,600 per second, the other robots then got 98.5 to 100% instead of 70 to 99%. It was undone, because a model that tested it found losses without
+any flood. An application that reads every 50 ms lost 149 to 209 of a burst of 960, and after one pause of 120 ms, 7,705 to 9,282 of 12,000 instead of about 200.

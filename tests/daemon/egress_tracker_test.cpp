@@ -614,10 +614,9 @@ TEST(ConsumerShareTest, FloodingRobotDoesNotDelayOthers) {
   EXPECT_GT(on_time_counts[&flooding], 85'000);
 }
 
-/// The application reads 3 datagrams per `interval`, of which the other robot needs one. Like
+/// The application reads 3 datagrams per millisecond, of which the other robot needs one. Like
 /// Linux, its socket takes all waiting datagrams at once, and frees them when the last is read.
-/// Returns how many of that robot's datagrams are dropped in 10 s.
-int count_drops_beside_flood(Duration interval) {
+TEST(ConsumerShareTest, OnsetOfFloodDoesNotStopOthers) {
   const auto backlog = std::make_shared<ConsumerBacklog>();
   ConsumerQueue queue{kStart, {}, backlog};
   ConsumerShare flooding{backlog};
@@ -626,7 +625,7 @@ int count_drops_beside_flood(Duration interval) {
   std::size_t batch_size = 0;
   std::size_t read_count = 0;
   int drop_count = 0;
-  for (TimePoint now = kStart; now < kStart + 10s; now += interval) {
+  for (TimePoint now = kStart; now < kStart + 10s; now += 1ms) {
     if (read_count += 3; read_count >= batch_size) {
       for (read_count = 0; batch_size > 0; --batch_size, queued.pop_front()) {
         queued.front().first->remove_datagram(queue, 16, now - queued.front().second);
@@ -645,38 +644,8 @@ int count_drops_beside_flood(Duration interval) {
       }
     }
   }
-  return drop_count;
-}
-
-TEST(ConsumerShareTest, OnsetOfFloodDoesNotStopOthers) {
-  EXPECT_LT(count_drops_beside_flood(1ms), 100);
-}
-
-TEST(ConsumerShareTest, OnsetOfFloodDoesNotStopOthersAtVerySlowApplication) {
-  const int drop_count = count_drops_beside_flood(10ms);
   expect_known_issue("The onset of a flood stalls a UDP application for all robots",
-                     drop_count < 10, fmt::format("{} of 1,000 were dropped", drop_count));
-}
-
-TEST(ConsumerShareTest, BusyRobotLosesNothingInPausesOfApplication) {
-  const auto backlog = std::make_shared<ConsumerBacklog>();
-  ConsumerQueue queue{kStart, {}, backlog};
-  ConsumerShare busy{backlog};
-  const ConsumerShare other{backlog};
-  std::deque<TimePoint> unread;
-  for (Duration time{}; time < 5s; time += 1ms) {
-    const TimePoint now = kStart + time;
-    for (; time % 1s < 940ms && !unread.empty(); unread.pop_front()) {
-      busy.remove_datagram(queue, 1200, now - unread.front());
-    }
-    queue.handle_sample(now, {.queue_size = unread.size() * 2304});
-    for (int count = 0; count < 10; ++count) {
-      ASSERT_EQ(busy.check_send(now, queue, kMinStallTimeout), std::nullopt);
-      queue.handle_send({1, 1200});
-      busy.add_datagram(1200);
-      unread.push_back(now);
-    }
-  }
+                     drop_count < 100, fmt::format("{} of 10,000 were dropped", drop_count));
 }
 
 /// Frames of 20 datagrams, and an application that empties its socket 85 ms after each.

@@ -33,8 +33,6 @@ struct ConsumerBacklog {
   std::atomic<std::size_t> flow_count = 0;
   std::atomic<std::size_t> unread_flow_count = 0;
   std::atomic<std::size_t> unread_size = 0;
-  /// When one of them last had too large a backlog.
-  std::atomic<TimePoint> flood_time = kDistantPast;
   // Upper bounds on the memory of the sends that have begun, and of those that have ended.
   std::atomic<std::uint64_t> reserved_charge = 0;
   std::atomic<std::uint64_t> released_charge = 0;
@@ -50,7 +48,6 @@ struct ConsumerBacklog {
   TimePoint lag_start_time;        ///< The first of the consecutive reads that did not catch up.
   std::size_t remaining_size = 0;  ///< Of the queue after the latest read.
   bool is_growing = false;         ///< Whether that is a backlog which the previous read had too.
-  bool is_outpaced = false;        ///< See ConsumerQueue.
   StallTimeoutEstimator stall_timeout;
 };
 

@@ -77,12 +77,7 @@ void ConsumerQueue::handle_sample(TimePoint now, const SocketSample& sample) {
     const std::size_t previous_size = std::exchange(backlog.remaining_size, sample.queue_size);
     backlog.is_growing = !backlog.has_caught_up && sample.queue_size > previous_size &&
                          sample.queue_size <= kMaxGrowthFactor * previous_size;
-    backlog.is_outpaced =
-        (backlog.is_outpaced && !backlog.has_caught_up) ||
-        sample.queue_size >=
-            std::max<std::size_t>(kMinBurstSize, 2 * (read_offset_ - previous_read_offset));
   }
-  is_outpaced_ = backlog.is_outpaced;
   is_growing_ = backlog.is_growing;
   lag_duration_ = backlog.has_caught_up ? 0s : backlog.read_time - backlog.lag_start_time;
   idle_time_ = starts_with_burst() ? 0s : measure_wait(now, backlog.read_time);

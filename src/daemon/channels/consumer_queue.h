@@ -62,8 +62,6 @@ class ConsumerQueue {
   }
   /// Returns true if the latest read left a larger backlog than the previous one.
   [[nodiscard]] bool is_growing() const { return is_growing_; }
-  /// Returns true if a read left much more than it took, and no later one has caught up.
-  [[nodiscard]] bool is_outpaced() const { return is_outpaced_; }
   [[nodiscard]] Duration get_stall_timeout() const { return stall_timeout_; }
   /// What was sent before the latest sample has been read once get_read_offset reaches the present
   /// value of get_write_offset.
@@ -104,7 +102,6 @@ class ConsumerQueue {
   Duration idle_time_{};     ///< For how long a datagram has waited without any read.
   Duration lag_duration_{};  ///< For how long the application has read without catching up.
   bool is_growing_ = false;
-  bool is_outpaced_ = false;
   Duration stall_timeout_{};
   std::shared_ptr<ConsumerBacklog> backlog_;
 };

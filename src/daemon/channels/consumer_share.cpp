@@ -1,7 +1,6 @@
 #include "daemon/channels/consumer_share.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace mpdgram::daemon {
 namespace {
@@ -11,10 +10,6 @@ constexpr std::size_t kDatagramOverhead = 800;
 /// 8 datagrams of 1,200 bytes, and two frames of 128.
 constexpr std::size_t kMinWindowSize = 16'000;
 constexpr std::size_t kMaxBurstSize = 512'000;
-constexpr double kMaxBurstCount = 256;
-constexpr Duration kReadCapacityDecayTime = 10s;
-/// An application has this long to show how fast it reads a burst.
-constexpr Duration kMinBacklogDelay = 10ms;
 /// A window that stays minimal may be that of an application that reads at intervals, so it ends.
 /// It lasts twice as long if it is needed again within the first of these times.
 constexpr Duration kMinWindowDuration = 2s;
@@ -36,17 +31,10 @@ std::optional<ChannelDropReason> ConsumerShare::check_send(TimePoint now,
                                                            const ConsumerQueue& queue,
                                                            Duration min_timeout) {
   const bool is_stalled = queue.is_stalled(min_timeout);
-  const bool is_limited = has_unproven_backlog(now, queue, min_timeout);
-  if (is_limited) {
-    backlog_->flood_time = now;
-  }
-  // The flows that waited behind a flood have the most unread once that has been read.
-  const bool follows_flood =
-      now - queue.get_delay() < backlog_->flood_time.load() + kMinStallTimeout;
-  const bool needs_window = is_limited || unread_size_ > kMaxBurstSize
+  const bool needs_window = unread_size_ > kMaxBurstSize
                                 ? queue.is_overloaded() || queue.is_growing()
-                                : queue.is_overloaded() && is_stalled && !follows_flood;
-  if (has_exceeded_mean_ && (needs_window || (is_limited && is_stalled))) {
+                                : queue.is_overloaded() && is_stalled;
+  if (has_exceeded_mean_ && needs_window) {
     start_window(now);
   }
   if (is_stalled) {
@@ -58,39 +46,9 @@ std::optional<ChannelDropReason> ConsumerShare::check_send(TimePoint now,
     }
     return ChannelDropReason::application_overflow;
   }
-  return is_limited || (queue.is_nearly_full() && backlog_->flow_count > 1 && exceeds_mean())
+  return queue.is_nearly_full() && backlog_->flow_count > 1 && exceeds_mean()
              ? std::optional{ChannelDropReason::application_overflow}
              : std::nullopt;
-}
-
-/// Returns true if the flow has more unread than a burst and what the application has recently
-/// read of it. The kernel shows no read before the end of a backlog, so the window would begin only
-/// when a flood has queued seconds of work ahead of the other flows.
-bool ConsumerShare::has_unproven_backlog(TimePoint now, const ConsumerQueue& queue,
-                                         Duration min_timeout) {
-  const Duration timeout = std::max(min_timeout, queue.get_stall_timeout());
-  const Duration elapsed = std::max(now - std::exchange(decay_time_, now), Duration::zero());
-  recent_read_count_ /= 1 + elapsed / (2.0 * timeout);
-  read_capacity_ /= 1 + elapsed / (1.0 * kReadCapacityDecayTime);
-  const double max_count = std::max(kMaxBurstCount, read_capacity_) *
-                               std::max(min_timeout, kMinStallTimeout) / kMinStallTimeout +
-                           recent_read_count_;
-  // With a longer timeout, a large backlog may be that of an application which reads at intervals.
-  return static_cast<double>(unread_count_) >= max_count && queue.get_delay() >= kMinBacklogDelay &&
-         (queue.is_outpaced() || (timeout == kMinStallTimeout && backlog_->flow_count > 1)) &&
-         exceeds_mean();
-}
-
-void ConsumerShare::count_read(const ConsumerQueue& queue, Duration wait) {
-  if (std::exchange(sample_time_, queue.get_sample_time()) != queue.get_sample_time()) {
-    sample_read_count_ = 0;
-    sample_wait_ = std::max(wait, kMinSampleInterval);
-  }
-  if (wait < queue.get_stall_timeout()) {
-    ++recent_read_count_;
-    ++sample_read_count_;
-    read_capacity_ = std::max(read_capacity_, sample_read_count_ * kMinStallTimeout / sample_wait_);
-  }
 }
 
 void ConsumerShare::start_window(TimePoint now) {
@@ -105,7 +63,6 @@ void ConsumerShare::start_window(TimePoint now) {
 
 void ConsumerShare::add_datagram(std::size_t payload_size) {
   set_unread_size(unread_size_ + payload_size + kDatagramOverhead);
-  ++unread_count_;
   has_exceeded_mean_ = exceeds_mean();
 }
 
@@ -117,8 +74,6 @@ void ConsumerShare::remove_datagram(const ConsumerQueue& queue, std::size_t payl
   } else if (window_size_ < std::max(kMaxBurstSize, 2 * unread_size_)) {
     window_size_ += size / 2;
   }
-  count_read(queue, wait);
-  unread_count_ -= std::min<std::size_t>(unread_count_, 1);
   set_unread_size(unread_size_ - size);
 }
 

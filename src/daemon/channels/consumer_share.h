@@ -27,24 +27,11 @@ class ConsumerShare {
  private:
   /// Returns true if this flow has more unread than the mean of the socket's flows.
   [[nodiscard]] bool exceeds_mean() const;
-  [[nodiscard]] bool has_unproven_backlog(TimePoint now, const ConsumerQueue& queue,
-                                          Duration min_timeout);
-  void count_read(const ConsumerQueue& queue, Duration wait);
   void start_window(TimePoint now);
   void set_unread_size(std::size_t size);
 
   std::shared_ptr<ConsumerBacklog> backlog_;
   std::size_t unread_size_ = 0;
-  std::size_t unread_count_ = 0;
-  /// The datagrams that were read within the stall timeout. Decays in twice that time.
-  double recent_read_count_ = 0;
-  /// The datagrams that the application reads in kMinStallTimeout, at the highest observed rate.
-  double read_capacity_ = 0;
-  TimePoint decay_time_ = kDistantPast;
-  // The reads that one sample has shown, and their longest wait.
-  TimePoint sample_time_ = kDistantPast;
-  double sample_read_count_ = 0;
-  Duration sample_wait_{};
   bool has_exceeded_mean_ = false;  ///< At the latest add_datagram.
   std::size_t window_size_ = 0;
   Duration window_duration_{};
