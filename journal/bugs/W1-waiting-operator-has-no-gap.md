@@ -17,6 +17,8 @@ Gaps before the first grant were suppressed, since those datagrams are not relay
 An operator that has waited for another holder gets them as one gap, just before its stream starts. One that gets the lease at once, or preempts, still starts without a gap:
 its `Connected` precedes the stream by about a round trip, and every takeover would otherwise begin with a loss.
 
+A second model found that the first version left out channels which the holder did not read. While an operator waits, skipped numbers now count too.
+
 ## Test
 
 `PreemptionTest.OnlyOperatorThatHasWaitedForAnotherStartsWithGap`

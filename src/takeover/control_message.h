@@ -92,6 +92,7 @@ struct OperatorState {
   bool is_searching = false;  ///< The operator has lost the robot's gateway, and not all others.
   /// Answers LeaseStatus::awaits_readiness: no long batch is on its way, and none will follow.
   bool is_ready_for_move = false;
+  bool has_exempt_channels = true;  ///< False if the robot's latest status has named none.
 };
 
 /// Idempotent, and repeated by the operator.

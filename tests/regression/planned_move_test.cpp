@@ -355,6 +355,14 @@ TEST(PlannedMoveTest, LossNoticeOfNewGatewayDoesNotEndOldDownlink) {
       0);
 }
 
+TEST(PlannedMoveTest, DatagramOfNewGatewayBeforeFirstStatusDoesNotEndOldDownlink) {
+  EXPECT_EQ(count_lost_commands_beside_messages(
+                "{direction = 'down', channel = 14, rate_pps = 2000, size_bytes = 16, start_s = 4, "
+                "stop_s = 5.5},",
+                "{at_s = 0, path = 'lte', direction = 'up', rate_mbps = 1}"),
+            0);
+}
+
 TEST(PlannedMoveTest, ShortCommandDoesNotFollowMessageToNewGatewayTooEarly) {
   EXPECT_EQ(count_lost_commands_beside_messages(
                 make_commands(13, 2000, 4, 5000) + make_commands(13, 150, 20), ""),

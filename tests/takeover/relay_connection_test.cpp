@@ -16,6 +16,24 @@ TEST_F(RelayTest, ForwardsRequestsAgainIfRobotStopsReportingItsMove) {
   EXPECT_EQ(robot_side.list_messages<LeaseRequest>().size(), 1);
 }
 
+TEST_F(RelayTest, SendsNothingToArrivingRobotBeforeItsFirstStatus) {
+  LeaseRequest request = make_renewal();
+  request.is_command_route = false;
+  receive_message(kAlice, request);
+  handle_event({kRobot, 2, Connected{}});
+  robot_side.now += 100ms;
+  for (const bool has_exempt_channels : {true, false}) {
+    request.state.has_exempt_channels = has_exempt_channels;
+    receive_message(kAlice, request);
+    EXPECT_THAT(robot_side.sent, IsEmpty());
+    EXPECT_EQ(robot_relay.is_channel_open(kRobot, 1), has_exempt_channels);
+  }
+  robot_side.now += 400ms;
+  receive_message(kAlice, request);
+  EXPECT_EQ(robot_side.list_messages<LeaseRequest>().size(), 1);
+  EXPECT_TRUE(robot_relay.is_channel_open(kRobot, 1));
+}
+
 TEST_F(RelayTest, RelaysDatagramsThatPrecedeFirstStatusOnlyIfItNamesTheSession) {
   for (const bool is_selected_robot : {false, true}) {
     handle_event({kRobot, is_selected_robot ? 3U : 2U, Connected{}});

@@ -299,7 +299,8 @@ void TakeoverClient::handle_robot_message(TimePoint now, TimePoint send_time,
                (status->is_supervisor || !robot_link_->answer->is_supervisor)) {
       events_.record_wait_for_holder();
     }
-    receiver_.set_reports_skips(status->reader_version != reader_version_);
+    receiver_.set_reports_skips(status->reader_version != reader_version_ || lease_.is_waiting());
+    has_exempt_channels_ = !status->exempt_channels.empty();
     monitor_.record_status(*status, now - send_time, lease_.is_holder());
     if (route_.set_limited(status->awaits_readiness) && !status->awaits_readiness) {
       unblock_senders();
@@ -544,6 +545,7 @@ void TakeoverClient::send_requests(const Link* only_link, std::uint16_t subchann
   request->state.expired_command_count = commands_.count_expired_commands(now);
   request->state.robot_epoch = receiver_.get_unended_epoch();
   request->state.is_ready_for_move = route_.is_ready_for_move();
+  request->state.has_exempt_channels = has_exempt_channels_;
   request->health = reporter_.get_health();
   request->read_channels = list_channels(host_.get_read_channels(PeerId{}));
   request->state.reader_version = reader_version_;

@@ -126,6 +126,7 @@ class TakeoverClient {
   /// Those on which no command can overtake the latest request. Used only during a preemption.
   std::set<std::uint16_t> ordered_subchannels_;
   bool is_blocked_ = false;
+  bool has_exempt_channels_ = true;
   TimePoint start_time_;
   std::string incompatibility_;  ///< Describes the latest Unsupported message.
   TimePoint blocking_reason_log_time_;

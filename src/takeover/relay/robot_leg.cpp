@@ -155,6 +155,7 @@ void RobotLeg::handle_message(const OperatorRequest& message) {
                                           request.state.reader_version,
                                           request.operator_rtt,
                                           request.state.is_searching,
+                                          request.state.has_exempt_channels,
                                           gateway_.get_time()};
   if (request.is_supervisor && request.action == LeaseAction::acquire) {
     stored_request.preemption = message;
@@ -360,12 +361,37 @@ bool RobotLeg::may_change_lease(const Request& request) const {
           is_available);
 }
 
+const RobotLeg::Request* RobotLeg::find_arriving_request() const {
+  const TimePoint now = gateway_.get_time();
+  if (proof_ || connection_.epoch == 0 || now >= connection_time_ + kArrivalTimeout) {
+    return nullptr;
+  }
+  for (const auto& [operator_name, request] : requests_) {
+    if (request.action == LeaseAction::renew && !request.is_command_route &&
+        !request.is_searching && now < request.arrival_time + kPresenceTimeout) {
+      return &request;
+    }
+  }
+  return nullptr;
+}
+
+bool RobotLeg::is_channel_open(ChannelId channel) const {
+  if (!get_holder_name().empty()) {
+    return exempt_channels_[channel];
+  }
+  // The robot would discard the datagram, but first end its previous downlink for it. A robot with
+  // exempt channels moves only when that is harmless.
+  const Request* const request = find_arriving_request();
+  return request == nullptr || request->has_exempt_channels;
+}
+
 /// In a planned move, the robot ends its previous downlink before a datagram from here expires. The
 /// previous gateway forwards the requests for as long as it has the commands.
 bool RobotLeg::is_premature(const Request& request) const {
   if (!proof_) {
-    return request.action == LeaseAction::renew && !request.is_command_route &&
-           gateway_.get_time() < connection_time_ + kFirstStatusDelay;
+    return find_arriving_request() != nullptr ||
+           (request.action == LeaseAction::renew && !request.is_command_route &&
+            gateway_.get_time() < connection_time_ + kFirstStatusDelay);
   }
   const Request* const holder_request = find_holder_request();
   const bool is_preempting = request.is_supervisor && request.action == LeaseAction::acquire;

@@ -50,9 +50,7 @@ class RobotLeg {
   /// Returns true if the leg has no state that a new one would lack.
   [[nodiscard]] bool is_idle(TimePoint now) const;
   /// Returns true if the robot accepts datagrams of the gateway's applications on `channel`.
-  [[nodiscard]] bool is_channel_open(ChannelId channel) const {
-    return get_holder_name().empty() || exempt_channels_[channel];
-  }
+  [[nodiscard]] bool is_channel_open(ChannelId channel) const;
   /// Returns the channels that the holder of the lease reads.
   [[nodiscard]] ChannelSet get_read_channels() const;
   [[nodiscard]] const std::string& get_holder_name() const { return lease_.get_holder_name(); }
@@ -76,6 +74,7 @@ class RobotLeg {
     std::uint32_t reader_version = 0;
     Milliseconds operator_rtt{};
     bool is_searching = false;
+    bool has_exempt_channels = true;
     TimePoint arrival_time;
     std::optional<OperatorRequest> preemption;    ///< The message, if a supervisor acquires.
     std::set<std::uint16_t> ordered_subchannels;  ///< Those that have had a copy of it.
@@ -111,6 +110,9 @@ class RobotLeg {
   [[nodiscard]] bool hold_early_datagram(const Delivery& delivery);
   void flush_uplink();
   void post_reset(Epoch epoch, const Reset& reset);
+  /// Before a connection's first status, returns the request of an operator whose commands may
+  /// still take the robot's previous gateway. Otherwise returns null.
+  [[nodiscard]] const Request* find_arriving_request() const;
   /// Returns true if `request` must not reach the robot through this gateway yet.
   [[nodiscard]] bool is_premature(const Request& request) const;
   /// Returns false if `status` exceeds the limit of lease changes, and is ignored.
