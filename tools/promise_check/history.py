@@ -59,6 +59,7 @@ class History:
     exits: list[records.ProcessExit]
     client_kills: list[records.ClientKill]
     log_entries: set[log_reader.LogEntry]
+    relayed_datagrams: set[tuple[int, int]]  # Unconfirmed ones, by epoch and sequence number.
     reconcile_status: int
     resolutions: dict[Position, str]
     command_resolutions: dict[CommandId, str]
@@ -145,8 +146,9 @@ def load_history(binary: Path, plan: Plan) -> History:
     groups: dict[type, list[Any]] = defaultdict(list)
     for record in records.read_records():
         groups[type(record)].append(record)
+    log_entries, relayed_datagrams = log_reader.read_logs(Path("state"))
     return History(
         plan, groups[records.Offer], groups[records.SendResult], groups[records.Delivery],
         groups[records.Gap], groups[records.Outcome], groups[records.ConnectionEvent],
         groups[records.DataPacket], groups[records.AppliedFault], groups[records.ProcessExit],
-        groups[records.ClientKill], log_reader.read_logs(Path("state")), *run_reconcile(binary))
+        groups[records.ClientKill], log_entries, relayed_datagrams, *run_reconcile(binary))

@@ -36,12 +36,17 @@ def read_integer(stream: io.BytesIO) -> int:
     return byte if byte < 0x80 else byte & 0x7F | read_integer(stream) << 7
 
 
-def skip_event(stream: io.BytesIO) -> None:
+def read_relayed_datagrams(stream: io.BytesIO) -> set[tuple[int, int]]:
+    """Read an event, and return the robot's epoch and sequence number of each that it relays."""
     read_integer(stream)  # The kind.
-    stream.read(read_integer(stream))  # The subject.
-    stream.read(read_integer(stream))  # The detail.
-    read_integer(stream)  # The count.
+    subject = stream.read(read_integer(stream))
+    detail = stream.read(read_integer(stream))
+    count = read_integer(stream)
     read_integer(stream)  # The age.
+    if subject != b"relayed":
+        return set()
+    _, epoch, first_sequence, *_ = map(int, detail.split())
+    return {(epoch, first_sequence + offset) for offset in range(count)}
 
 
 def read_frames(content: bytes) -> Iterator[bytes]:
@@ -60,6 +65,7 @@ class SegmentReader:
         self._content = path.read_bytes()
         self._node = node
         self._connections: dict[int, LoggedConnection] = {}
+        self.relayed_datagrams: set[tuple[int, int]] = set()
 
     def read_entries(self) -> Iterator[LogEntry]:
         for payload in read_frames(self._content):
@@ -76,7 +82,7 @@ class SegmentReader:
                 self._connections[number] = self._read_connection(stream)
                 continue
             if kind == EVENT:
-                skip_event(stream)
+                self.relayed_datagrams |= read_relayed_datagrams(stream)
                 continue
             count_or_reason = read_integer(stream)
             if kind == CLOSED:
@@ -104,7 +110,9 @@ class SegmentReader:
         return LoggedConnection(self._node, robot, epoch, connection_id)
 
 
-def read_logs(state_root: Path) -> set[LogEntry]:
-    """Read every state directory `state_root`/NODE or `state_root`/NODE.SUFFIX."""
-    return {entry for directory in state_root.iterdir() for path in directory.glob("log/*.mlog")
-            for entry in SegmentReader(path, directory.stem).read_entries()}
+def read_logs(state_root: Path) -> tuple[set[LogEntry], set[tuple[int, int]]]:
+    """Return the entries and relayed datagrams of each `state_root`/NODE or NODE.SUFFIX."""
+    readers = [SegmentReader(path, directory.stem) for directory in state_root.iterdir()
+               for path in directory.glob("log/*.mlog")]
+    entries = {entry for reader in readers for entry in reader.read_entries()}
+    return entries, {datagram for reader in readers for datagram in reader.relayed_datagrams}

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 from . import log_reader, records
 from .delivery_checks import find_repetitions
-from .history import (History, get_incoming_stream, get_outgoing_stream, is_operator,
-                      sees_whole_connections)
+from .history import (History, Position, Stream, get_incoming_stream, get_outgoing_stream,
+                      is_operator, sees_whole_connections)
 from .plan import CHANNELS, LEASED_ROBOT, NODES
 
 MAX_READ_DELAY_S = 0.05  # Of an application that is running.
@@ -123,6 +123,22 @@ def check_log_is_complete(history: History) -> Iterator[str]:
         yield f"{position} was delivered, and not logged"
 
 
+def get_relayed_resolutions(history: History) -> dict[Position, list[str]]:
+    """Return what an operator's log may decide, given what its application has read."""
+    # A killed robot leaves no outcome, which alone identifies the payload.
+    resolutions = {
+        (Stream(LEASED_ROBOT, epoch, True), sequence): ["delivered", "not_delivered"]
+        for epoch, sequence in history.relayed_datagrams}
+    read_ids = {entry.payload_id for entry in history.deliveries if is_operator(entry.node)}
+    for outcome in history.outcomes:
+        position = (get_outgoing_stream(outcome), outcome.sequence or 0)
+        result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
+        if result and outcome.outcome == "unknown" and position in resolutions:
+            resolutions[position] = [
+                "delivered" if result.payload_id in read_ids else "not_delivered"]
+    return resolutions
+
+
 def check_reconcile(history: History) -> Iterator[str]:
     if history.reconcile_status != 0:
         yield f"the exit status is {history.reconcile_status}; see reconcile.stderr"
@@ -132,6 +148,7 @@ def check_reconcile(history: History) -> Iterator[str]:
     sent, acknowledged = (
         {(get_outgoing_stream(entry.connection), entry.sequence) for entry in history.log_entries
          if entry.kind == kind} for kind in (log_reader.SENT, log_reader.ACKNOWLEDGED))
+    relayed_resolutions = get_relayed_resolutions(history)
     for position in ((sent | delivered) - acknowledged) | history.resolutions.keys():
         stream, sequence = position
         expected = "indeterminate"
@@ -140,6 +157,8 @@ def check_reconcile(history: History) -> Iterator[str]:
         elif position in gaps or sequence >= end_sequences.get(stream, sequence + 1):
             expected = "not_delivered"
         resolution = history.resolutions.get(position)
+        if expected == "indeterminate" and resolution in relayed_resolutions.get(position, ()):
+            expected = str(resolution)
         if stream.robot in NODES and resolution != expected:
             yield f"{position} is resolved as {resolution}, expected {expected}"
         if resolution == "not_delivered" and position in history.deliveries_by_position:
