@@ -30,6 +30,10 @@ Simulated, 20 seeds; percent of video and of control on time:
 | 20/s; 10 Mbit/s, and 50 ms of jitter on the primary | 72.4, 100 | 100, 100 | The jitter term; 94.1 without it (6 seeds) |
 | 20/s; 3 Mbit/s, as a second primary | 100, 79.0 | 100, 100 | The budget |
 
+A model that tested this fix found two regressions with messages of 60 kB. They followed control onto a standby on which one packet used up its slack, which left 67% of control on time.
+That slack must now cover two packets, which gives 100%. And messages with a lifetime of up to 300 ms waited for control until they were late. They are now exempt from both waits:
+69% of them are on time on 8 seeds, as before the fix, instead of 35%.
+
 ## Still open
 
 If the faster path is narrower than the video, the video is in flight on the slower one most of the time, and the order that all channels share
@@ -44,7 +48,7 @@ lets only one of the two arrive. The guard needs a predictable interval between 
 
 ## Test
 
-`LifetimeMixTest.Video*`. The expected failure is `IrregularControlOnStandbyThatIsNarrowerThanVideoOvertakesNothing`.
+`LifetimeMixTest.Video*` and `FaultlessPathTest.MessagesStayOffStandbyThatLeavesControlNoSlack`. The expected failure is `IrregularControlOnStandbyThatIsNarrowerThanVideoOvertakesNothing`.
 
 ## Cost
 

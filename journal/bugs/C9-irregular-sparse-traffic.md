@@ -19,7 +19,7 @@ It is the part of the [wider attempt](C9-misses-after-path-death.md) that prolon
 
 Doing so from a connection's first datagram, and for `high` too, gave 99.6%. But it broke the bound of 8 ms on the hold of `high`, and added probes to periodic telemetry.
 
-A [later fix](C9-light-traffic-and-jitter.md) covers `high` traffic, and paths on which a round trip's wait leaves no time for the other path.
+Still open: connections with only `high` traffic, and paths on which a round trip's wait leaves no time for the other path. At 80 ms RTT, 54% are on time.
 
 ## Test
 

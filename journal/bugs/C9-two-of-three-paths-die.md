@@ -25,20 +25,9 @@ Simulated, 20 seeds, percent on time in the first 500 ms:
 
 Control does not wait for confirmations beside video. A lossy or distant third path beside two modems changes neither the share on time nor the latency.
 
-Light traffic of any robot got the same probes later, and a hold that has timed out waits for their answers. Simulated, 20 seeds:
-
-| Traffic; delays in ms, with the survivor in bold | Before | After | Overhead before and after, % |
-| --- | --- | --- | --- |
-| 10/s; 15, 20, **30** | 84.2 | 100 | 40, 72 |
-| Irregular, 2/s; 15, 20, **30** | 63.8 | 100 | 135, 159 |
-| The same; 15, 35, **40** | 71.1 | 95.2 | 134, 164 |
-| The same; 15, **35**, 40 | 92.7 | 89.5 | 134, 163 |
-
-In the last two rows, the lifetime hardly covers a round trip on the survivor and the transmission.
-
 ## Test
 
-`PathFailoverTest.DrivenRobotSkipsSecondModemThatDiesWithTheFirst` and `LightTrafficSkipsSecondModemThatDiesWithTheFirst`.
+`PathFailoverTest.DrivenRobotSkipsSecondModemThatDiesWithTheFirst`.
 
 ## Cost
 

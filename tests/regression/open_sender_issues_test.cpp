@@ -11,6 +11,17 @@ void expect_known_miss(std::string_view title, double ratio, double promised_rat
   expect_known_issue(title, ratio >= promised_ratio, fmt::format("{:.3f} on time", ratio));
 }
 
+TEST(OpenSenderIssueTest, SparseTrafficSurvivesOneWayPathDeath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 100
+    traffic = [{rate_pps = 10}]
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3}, {name = "b", delay_ms = 20, jitter_ms = 3}]
+    event = [{at_s = 3, spread_s = 1, path = "a", direction = "up", state = "blackhole"}])"});
+  expect_known_miss("Some path deaths cost over 1% of the next 500 ms",
+                    report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
 TEST(OpenSenderIssueTest, FullRateReturnsSoonAfterPolicerEnds) {
   const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
     duration_s = 17
@@ -80,16 +91,6 @@ TEST(OpenSenderIssueTest, VideoStaysOffPathWithUnknownPolicer) {
                     kPromisedRatio);
 }
 
-TEST(OpenSenderIssueTest, DenseTrafficSurvivesOneWayPathDeath) {
-  const Report report = simulate_parts({kMixedTraffic, R"(
-    duration_s = 4.6
-    robots = 60
-    path = [{name = "a", delay_ms = 20, jitter_ms = 3}, {name = "b", delay_ms = 20, jitter_ms = 3}]
-    event = [{at_s = 3, spread_s = 1, path = "a", direction = "up", state = "blackhole"}])"});
-  expect_known_miss("Some path deaths cost over 1% of the next 500 ms",
-                    report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
-}
-
 TEST(OpenSenderIssueTest, SenderWithoutReorderBufferTransmitsOnlyWhatArrives) {
   const auto scenario = scenario::parse_scenario(R"(
     duration_s = 5
@@ -99,6 +100,39 @@ TEST(OpenSenderIssueTest, SenderWithoutReorderBufferTransmitsOnlyWhatArrives) {
   const Report report{scenario.value(), {.reorder = ReorderKind::none}};
   expect_known_miss("Without a reorder buffer, a load that needs two paths is partly lost",
                     report.get_number("/sent_on_time_ratio"), kPromisedRatio);
+}
+
+TEST(OpenSenderIssueTest, IrregularSparseTrafficSurvivesDeathOfDistantPath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 100
+    traffic = [{rate_pps = 1.13}, {name = "alarm", rate_pps = 0.87}]
+    path = [{name = "a", delay_ms = 40}, {name = "b", delay_ms = 45}]
+    event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}])"});
+  expect_known_miss("Some path deaths cost over 1% of the next 500 ms",
+                    report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
+TEST(OpenSenderIssueTest, RareBatchesSurvivePathDeath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 40
+    traffic = [{rate_pps = 20, burst = 10}]
+    path = [{name = "a", delay_ms = 15}, {name = "b", delay_ms = 35}]
+    event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}])"});
+  expect_known_miss("Some path deaths cost over 1% of the next 500 ms",
+                    report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
+TEST(OpenSenderIssueTest, IrregularHighPriorityTrafficSurvivesPathDeath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.6
+    robots = 100
+    traffic = [{priority = "high", rate_pps = 1.13}, {priority = "high", rate_pps = 0.87}]
+    path = [{name = "a", delay_ms = 15}, {name = "b", delay_ms = 35}]
+    event = [{at_s = 3, spread_s = 1, path = "a", state = "blackhole"}])"});
+  expect_known_miss("Some path deaths cost over 1% of the next 500 ms",
+                    report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
 }
 
 }  // namespace

@@ -270,13 +270,10 @@ void expect_proportional_feedback(int rate_pps, double max_ratio) {
             max_ratio * report.get_number("/offered"));
 }
 
-// Each has an answered probe, and an acknowledgement until its period is known. The unused path has
-// one answered probe per second.
-TEST(FeedbackCostTest, IsolatedDatagramsNeedOneProbeEach) { expect_proportional_feedback(2, 3); }
+// Each has an acknowledgement, and the unused path has one answered probe per second.
+TEST(FeedbackCostTest, IsolatedDatagramsNeedNoProbes) { expect_proportional_feedback(2, 2); }
 
-TEST(FeedbackCostTest, LightTelemetryNeedsOneProbePerDatagram) {
-  expect_proportional_feedback(10, 2);
-}
+TEST(FeedbackCostTest, LightTelemetryNeedsNoProbes) { expect_proportional_feedback(10, 1); }
 
 TEST(DrivenRobotTest, DefaultLeaseKeepsVideoOnOverloadedBackhaul) {
   // The driven robots' video takes a third of the backhaul, and the total load is 1.7 times it.

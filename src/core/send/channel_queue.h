@@ -21,12 +21,6 @@ namespace mpdgram::send {
   return size + count_packets(size) * wire::kDataPacketOverhead;
 }
 
-/// The wait of a batch for proof that a path's forward direction still works. See PathGate.
-struct ProofWait {
-  TimePoint min_arrival_time = kDistantPast;  ///< A probe must have reached the peer since then.
-  TimePoint latest_end = kDistantPast;
-};
-
 /// What remains of a batch.
 struct QueuedBatch {
   QueuedBatch() = default;
@@ -45,7 +39,6 @@ struct QueuedBatch {
   TimePoint start_deadline;
   /// The latest sort time of this batch and of those before it on its channel.
   TimePoint effective_sort_time;
-  ProofWait proof_wait;
   Duration lifetime{};
   std::size_t remaining_count = 0;
   std::size_t remaining_bytes = 0;  ///< By count_packet_bytes.

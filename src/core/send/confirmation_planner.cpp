@@ -31,31 +31,12 @@ constexpr Duration kMinAcknowledgementDelay = 7ms;
 /// keepalive.
 constexpr Duration kMaxAwaitedDelay = 250ms;
 
-/// Returns how long after a frame's offer its confirmation on `path` should arrive.
-Duration compute_frame_offset(const path::Path& path, const ConfirmationPlanner::Timing& timing) {
-  // Evidence ages if it arrives before its frame, and is of no use after a frame that cannot wait.
-  const Duration margin = path.get_liveness().get_rtt_margin() + 1ms;
-  if (timing.max_hold_time <= 0s) {
-    return -margin;
-  }
-  Duration lag = scale_duration(margin, kAwaitedLag);
-  if (timing.is_light) {
-    const Duration reverse_delay = path.get_liveness().get_smoothed_rtt() / 2;
-    lag = std::max(lag, std::min(reverse_delay, timing.max_hold_time - 2 * margin));
-  }
-  return std::min(lag, timing.max_hold_time - scale_duration(margin, kPlannedMarginShare));
-}
-
 }  // namespace
 
 bool ConfirmationPlanner::handle_feedback(const path::Path& path) {
   return std::erase_if(pending_, [&](const Confirmation& confirmation) {
-           if (confirmation.slot != path.slot ||
-               confirmation.request_time > path.sender.get_acknowledged_send_time()) {
-             return false;
-           }
-           proven_time_ = confirmation.get_arrival_time();
-           return true;
+           return confirmation.slot == path.slot &&
+                  confirmation.request_time <= path.sender.get_acknowledged_send_time();
          }) > 0;
 }
 
@@ -92,7 +73,7 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const PathEstimates& estimat
     plan_marker(path, *path::find_path(paths_, fastest->slot));
   }
   if (timing.probes_fallbacks) {
-    plan_fallback_probes(now, now, estimates);
+    plan_fallback_probes(now, estimates);
   }
   if (timing.probes_alternatives) {
     plan_alternative_probes(now, estimates);
@@ -102,12 +83,10 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const PathEstimates& estimat
   plan_time_ = latest_time_ + timing.interval / 2 - std::min(max_rtt, kDefaultLifetime);
 }
 
-void ConfirmationPlanner::request_confirmation(TimePoint now, TimePoint send_time,
-                                               const path::Path& path, const Timing& timing) {
-  add_confirmation(now, path, send_time + path.get_liveness().predict_rtt(), true);
-  if (timing.probes_fallbacks) {
-    plan_fallback_probes(now, send_time, {path::PathEstimate{.slot = path.slot}});
-  }
+ConfirmationPlanner::Confirmation ConfirmationPlanner::request_confirmation(
+    TimePoint now, const path::Path& path) {
+  add_confirmation(now, path, now + path.get_liveness().predict_rtt(), true);
+  return pending_.back();
 }
 
 void ConfirmationPlanner::plan_alternative_probes(TimePoint now, const PathEstimates& estimates) {
@@ -122,13 +101,12 @@ void ConfirmationPlanner::plan_alternative_probes(TimePoint now, const PathEstim
   }
 }
 
-void ConfirmationPlanner::plan_fallback_probes(TimePoint now, TimePoint send_time,
-                                               const PathEstimates& estimates) {
+void ConfirmationPlanner::plan_fallback_probes(TimePoint now, const PathEstimates& estimates) {
   for (const auto& path : paths_) {
     if (path->get_liveness().is_responsive(now) && !path->is_disabled() &&
         !path->properties.is_metered &&
         std::ranges::count(estimates, path->slot, &path::PathEstimate::slot) == 0) {
-      request_probe(send_time, path->slot);
+      request_probe(now, path->slot);
     }
   }
 }
@@ -178,28 +156,8 @@ path::Path* ConfirmationPlanner::poll_probe(TimePoint now) {
   return nullptr;
 }
 
-void ConfirmationPlanner::plan_frame_probe(TimePoint now, const path::Path& path,
-                                           const Timing& timing) {
-  const Duration offset = compute_frame_offset(path, timing);
-  const TimePoint earliest = now + path.get_liveness().predict_rtt() - offset;
-  const Duration half_period = frames_.get_period() / 2;
-  if (probed_frame_time_ >= std::max(earliest, now) + half_period) {
-    return;
-  }
-  if (const auto frame_time = frames_.predict_frame(
-          std::max(earliest, std::max(probed_frame_time_, now) + half_period))) {
-    probed_frame_time_ = *frame_time;
-    request_confirmation(now, *frame_time + offset - path.get_liveness().predict_rtt(), path,
-                         timing);
-  }
-}
-
 Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const path::Path& path,
                                                    const Timing& timing, Duration max_delay) {
-  if (timing.is_light && timing.max_hold_time > 0s) {
-    // The answer to the next frame's probe acknowledges the packet.
-    return probed_frame_time_ > now ? kMaxAwaitedDelay : kMinAcknowledgementDelay;
-  }
   const TimePoint immediate_time = now + path.get_liveness().predict_rtt();
   const bool is_awaited = timing.max_hold_time > 0s && is_periodic(now);
   max_delay = is_awaited ? kMaxAwaitedDelay : max_delay;
@@ -216,7 +174,13 @@ Duration ConfirmationPlanner::plan_acknowledgement(TimePoint now, const path::Pa
 
 TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const path::Path& path,
                                            const Timing& timing) const {
-  const Duration offset = compute_frame_offset(path, timing);
+  // Evidence ages if it arrives before its frame, and is of no use after a frame that cannot wait.
+  const Duration margin = path.get_liveness().get_rtt_margin() + 1ms;
+  const Duration offset =
+      timing.max_hold_time > 0s
+          ? std::min(scale_duration(margin, kAwaitedLag),
+                     timing.max_hold_time - scale_duration(margin, kPlannedMarginShare))
+          : -margin;
   const TimePoint regular_time = latest_time_ + timing.interval;
   const auto frame_time = frames_.predict_frame(std::max(earliest, regular_time - 1ms) - offset);
   if (!frame_time) {
@@ -241,13 +205,6 @@ void ConfirmationPlanner::add_confirmation(TimePoint now, const path::Path& path
   if (needs_probe) {
     probes_.push_back({.slot = path.slot, .send_time = probe_time});
   }
-}
-
-bool ConfirmationPlanner::has_planned_proof(const ProofWait& wait, Slots slots) const {
-  return std::ranges::any_of(pending_, [&](const Confirmation& confirmation) {
-    return slots[confirmation.slot] && confirmation.expected_time <= wait.latest_end &&
-           confirmation.get_arrival_time() >= wait.min_arrival_time;
-  });
 }
 
 std::optional<ConfirmationPlanner::Confirmation> ConfirmationPlanner::find_confirmation(

@@ -3,7 +3,6 @@
 #include <bitset>
 
 #include "core/path/path.h"
-#include "core/send/channel_queue.h"
 #include "core/send/frame_predictor.h"
 #include "core/send/scheduler.h"
 
@@ -22,9 +21,6 @@ class ConfirmationPlanner {
     Duration interval{};
     /// How long frames wait for their confirmation. If zero, it must arrive before them.
     Duration max_hold_time{};
-    /// Whether batches are too rare for regular probes. Each then waits for a probe that reaches
-    /// the peer after its offer, which proves both directions.
-    bool is_light = false;
     bool uses_markers = false;
     /// Whether the unused paths are confirmed just before each frame too.
     bool probes_alternatives = false;
@@ -37,11 +33,6 @@ class ConfirmationPlanner {
     TimePoint request_time = kDistantPast;
     TimePoint expected_time = kDistantPast;
     TimePoint timeout = kDistantPast;  ///< The acknowledgement timeout of the request.
-
-    /// Returns when the request reaches the peer, if the path is symmetric.
-    [[nodiscard]] TimePoint get_arrival_time() const {
-      return request_time + (expected_time - request_time) / 2;
-    }
   };
 
   explicit ConfirmationPlanner(const path::Paths& paths) : paths_(paths) {
@@ -56,33 +47,23 @@ class ConfirmationPlanner {
 
   /// Plans a probe on the one of `estimates` whose turn it is.
   void plan_probe(TimePoint now, const PathEstimates& estimates, const Timing& timing);
-  /// Plans a probe on `path` for the next frame of light traffic that has none.
-  void plan_frame_probe(TimePoint now, const path::Path& path, const Timing& timing);
-  /// Probes `path` at `send_time` for a light batch, and its fallbacks if `timing` requires that.
-  void request_confirmation(TimePoint now, TimePoint send_time, const path::Path& path,
-                            const Timing& timing);
+  /// Probes `path` at once, for a batch that was not predicted.
+  [[nodiscard]] Confirmation request_confirmation(TimePoint now, const path::Path& path);
   /// Adds a probe that no batch waits for, unless `slot` has a planned one.
   void request_probe(TimePoint time, PathSlot slot);
   /// Returns the path of a planned probe that is due, or null.
   [[nodiscard]] path::Path* poll_probe(TimePoint now);
   /// Returns the delay after which the acknowledgement of a packet sent now on `path` is the next
-  /// confirmation. That proves only the reverse direction, so with `timing.is_light` a probe is
-  /// planned instead. `max_delay` applies unless a periodic frame waits for the confirmation.
+  /// confirmation. That needs no probe, but proves only the reverse direction to be alive.
+  /// `max_delay` applies unless a periodic frame waits for the confirmation.
   [[nodiscard]] Duration plan_acknowledgement(TimePoint now, const path::Path& path,
                                               const Timing& timing, Duration max_delay);
 
   /// Returns the next confirmation on one of `slots` that is likely to arrive by `hold_end`.
   [[nodiscard]] std::optional<Confirmation> find_confirmation(TimePoint now, TimePoint hold_end,
                                                               Slots slots) const;
-  [[nodiscard]] bool has_history() const { return frames_.has_history(); }
   [[nodiscard]] bool is_periodic(TimePoint now) const { return frames_.is_periodic(now); }
-  [[nodiscard]] bool can_predict_frame(TimePoint now) const {
-    return is_periodic(now) && frames_.predict_frame(now).has_value();
-  }
-  /// Returns true if a confirmation on one of `slots` ends `wait` in time.
-  [[nodiscard]] bool has_planned_proof(const ProofWait& wait, Slots slots) const;
-  /// Returns when the request of the latest confirmation reached the peer.
-  [[nodiscard]] TimePoint get_proven_time() const { return proven_time_; }
+  [[nodiscard]] bool is_irregular(TimePoint now) const { return frames_.is_irregular(now); }
   [[nodiscard]] TimePoint get_plan_time() const { return plan_time_; }
   [[nodiscard]] TimePoint get_probe_time() const {
     return probes_.empty() ? kNever : std::ranges::min(probes_, {}, &Probe::send_time).send_time;
@@ -103,7 +84,7 @@ class ConfirmationPlanner {
   void add_confirmation(TimePoint now, const path::Path& path, TimePoint time, bool needs_probe);
   void plan_alternative_probes(TimePoint now, const PathEstimates& estimates);
   /// Probes the unused, unmetered paths, unless they already have a planned probe.
-  void plan_fallback_probes(TimePoint now, TimePoint send_time, const PathEstimates& estimates);
+  void plan_fallback_probes(TimePoint now, const PathEstimates& estimates);
   void plan_marker(const path::Path& path, const path::Path& fastest);
 
   const path::Paths& paths_;
@@ -112,8 +93,6 @@ class ConfirmationPlanner {
   /// The expected time of the latest planned confirmation, on any path and on each one.
   TimePoint latest_time_ = kDistantPast;
   std::array<TimePoint, kMaxSubflows> latest_times_{};
-  TimePoint probed_frame_time_ = kDistantPast;  ///< The latest frame of plan_frame_probe.
-  TimePoint proven_time_ = kDistantPast;
   TimePoint plan_time_ = kDistantPast;
   /// For stride scheduling: the path with the least value has the next turn.
   std::array<Duration, kMaxSubflows> passes_{};

@@ -62,6 +62,14 @@ bool FramePredictor::is_periodic(TimePoint now) const {
   return now - misprediction_time_ > kMemoryTime;
 }
 
+bool FramePredictor::is_irregular(TimePoint now) const {
+  if (frame_count_ < 3 || frame_count_ > kIntervalCount + 1) {
+    return !is_periodic(now);
+  }
+  return std::chrono::abs((frame_times_[0] - frame_times_[1]) -
+                          (frame_times_[1] - frame_times_[2])) > kMaxPredictionError;
+}
+
 std::optional<TimePoint> FramePredictor::predict_frame(TimePoint earliest) const {
   // A fit outlasts an extra or a missing frame, which spoils the next kIntervalCount fits.
   if (earliest - phase_ > std::max<Duration>(kMemoryTime, 2 * int{kIntervalCount} * period_)) {

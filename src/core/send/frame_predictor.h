@@ -20,8 +20,8 @@ class FramePredictor {
   [[nodiscard]] std::optional<TimePoint> predict_frame(TimePoint earliest) const;
   /// Returns false for a while after a frame whose time was not predicted.
   [[nodiscard]] bool is_periodic(TimePoint now) const;
-  /// Returns true from the third frame on. Fewer show neither a rate nor a period.
-  [[nodiscard]] bool has_history() const { return frame_count_ >= 3; }
+  /// Returns true if the latest frame, offered at `now`, has shown that the source has no period.
+  [[nodiscard]] bool is_irregular(TimePoint now) const;
   [[nodiscard]] Duration get_period() const { return period_; }
 
  private:

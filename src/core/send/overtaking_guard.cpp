@@ -50,7 +50,10 @@ Duration OvertakingGuard::compute_predecessor_wait(TimePoint now, const QueuedBa
 Duration OvertakingGuard::compute_successor_wait(TimePoint now, const QueuedBatch& batch,
                                                  const path::PathEstimate& path,
                                                  const ShortestLifetime& shortest) const {
-  if (now - urgent_offer_time_ > 2 * urgent_frames_.get_period() ||
+  // Only the last fragment of a message takes a sequence number, and it rarely has time left.
+  if ((batch.max_payload_size > kMaxPayloadSize &&
+       (batch.remaining_bytes > kMaxPacketSize || batch.lifetime <= kMaxShortLifetime)) ||
+      now - urgent_offer_time_ > 2 * urgent_frames_.get_period() ||
       (path.slot == urgent_slot_ && now - urgent_switch_time_ > kPathSwitchMemory)) {
     return 0s;
   }
@@ -61,7 +64,9 @@ Duration OvertakingGuard::compute_successor_wait(TimePoint now, const QueuedBatc
   if (!offer_time || now + delay <= *offer_time + max_wait ||
       path.base_delay > urgent_frames_.get_period() + max_wait ||
       now - urgent_offer_time_ < kMaxOfferError ||
-      *offer_time + kMaxOfferError + delay > batch.deadline) {
+      *offer_time + kMaxOfferError + delay - path.link_time +
+              from_seconds(static_cast<double>(batch.remaining_bytes) / path.capacity) >
+          batch.deadline) {
     return 0s;
   }
   return *offer_time + kMaxOfferError - now;

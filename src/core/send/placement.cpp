@@ -55,8 +55,11 @@ Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch
   const Duration backlog = awaits_measurement ? path.max_backlog : path.backlog;
   Duration budget = std::clamp(kMaxBufferUse - path.link_time, kMaxLargeBatchQueueBudget,
                                batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget);
+  // A message with little time would be lost whole if later datagrams passed its rest.
+  const bool is_urgent_message =
+      batch.max_payload_size > kMaxPayloadSize && batch.lifetime <= kMaxShortLifetime;
   const bool outlives_others =
-      now < shortest.expiry &&
+      !is_urgent_message && now < shortest.expiry &&
       batch.lifetime > std::max(shortest.remaining_time + kMinSlack / 2, kMaxUrgentLifetime);
   if (outlives_others) {
     // A datagram with the shortest lifetime must still be on time behind the backlog and this
@@ -126,7 +129,8 @@ void mark_overtaken_paths(TimePoint now, const ShortestLifetime& shortest, Reord
           std::max<Duration>(4 * (path.jitter - other.jitter) - kMinSlack / 2, 0s);
       return has_reordering && delay + kMinSlack / 2 > remaining_time &&
              delay > other.base_delay + std::max(max_wait, kMinRise) &&
-             other.load_ratio < kMaxStandbyLoadRatio && !other.is_policed();
+             other.load_ratio < kMaxStandbyLoadRatio &&
+             other.capacity * to_seconds(slack) > 2 * kMaxPacketSize && !other.is_policed();
     });
   }
 }

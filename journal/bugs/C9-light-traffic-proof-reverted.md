@@ -1,8 +1,8 @@
-# Light traffic, and traffic on links with jitter, was sent into a dead path
+# Light traffic is sent into a dead path: a fix that was reverted
 
 ## Found by
 
-Models that tested timing. The model that fixed it found the case of rare batches.
+Models that tested timing. The model that made this attempt found the case of rare batches.
 
 ## Symptom
 
@@ -14,7 +14,7 @@ In the 500 ms after a silent path death, 10 to 98.6% was on time.
 - A rare batch of many datagrams passed for dense traffic, whose probes end 150 ms after an offer.
 - Only a driven robot's hold outlasted jitter, and `high` beside video never waited.
 
-## Fix
+## The attempt
 
 Each light batch waits for a probe that reaches the peer after its offer. If no round trip fits, probes are continuous. The probe of the next periodic frame is planned
 at the offer, on the preferred path. With heavy jitter in both directions, every connection and priority has the longer hold.
@@ -37,27 +37,34 @@ Simulated without random loss, 20 seeds, before and after:
 | The same, driven | 99.1, 99.9 | 44, 44 | 18.6, 18.8 |
 | `stress/heavy-jitter` | 98.5, 98.9 | 60, 62 | 12.2, 12.2 |
 
-The last row seemed to have regressed since 0.3.0, from 99.1 to 98.8%. That was chance: on 60 seeds, 0.3.0 has 98.45%, and the code before this fix 98.58%.
+The last row seemed to have regressed since 0.3.0, from 99.1 to 98.8%. That was chance: on 60 seeds, 0.3.0 has 98.45%, and the code without this attempt 98.58%.
 
-## What failed
+## Variants that failed
 
 | Attempt | Result |
 | --- | --- |
 | A further probe of the path whose hold has timed out, as before | A fleet prolonged a gateway's stall: 90.3% on time. That had ended the [earlier attempt](C9-misses-after-path-death.md) too |
 | Planning the next probe when a frame leaves | 97.7 to 98.3% with jitter or 80 ms RTT: the plan came too late, or for the standby |
 | The longer hold wherever the RTT varies | A queue passed for jitter, and `recorded-rate-weak` and `across-workers` missed their targets |
-| The same proof for dense traffic ([patch](../patches/dense-traffic-proof.patch), with an early form of this fix) | A one-way death had 99.5% instead of 98.0% (4 seeds). But the whole run fell from 99.22 to 99.05%, the median latency rose from 26 to 46 ms, and 30 more targets were missed, most at the onset of overload |
+| The same proof for dense traffic ([patch](../patches/dense-traffic-proof.patch), with an early form of the attempt) | A one-way death had 99.5% instead of 98.0% (4 seeds). But the whole run fell from 99.22 to 99.05%, the median latency rose from 26 to 46 ms, and 30 more targets were missed, most at the onset of overload |
 
-## Still open
+A probe of all three paths also raised light traffic from 64 to 84% to 100% when two of them died together.
 
-A path that dies in one direction is used for at least one more reverse delay. A hold does not change how many datagrams that costs a dense stream, only which.
-Light traffic has that limit where the lifetime leaves less than a reverse delay for the hold: 97 to 98% at 100 ms RTT.
+## Why it was reverted
+
+It had been measured only with two good paths and small batches. A model that tested it found four regressions with no fault.
+Percent on time in the scenarios of `FaultlessPathTest`, 2 seeds:
+
+| Symptom | Cause | With it | Repair | Repaired |
+| --- | --- | --- | --- | --- |
+| A light datagram was refused when `high` followed on its channel | Its hold outlasted the preemption time | 98.5 | Such a follower ends the hold | 100 |
+| A good path with jitter beside a bad one missed 2 to 5% | A spurious timeout moved datagrams to the bad path, with their slack spent | 97.0 | Longer holds need a good fallback | 99.9 |
+| Rare large frames were late | The hold assumed that no path has over 100 ms RTT, and that all paths transmit | 60.9 | The same, and a batch that takes at most 15 ms | 100 |
+| Sparse senders collapsed a narrow hop or a gateway | A queue started continuous probes | 0.5 | They are removed | 100 |
+
+The [patch](../patches/light-traffic-proof.patch) includes these repairs. It passed the deterministic tests, and on 3 to 4 seeds kept the gains, except those of irregular traffic at 80 ms RTT,
+with jitter and on modem links. But nobody else could test it in time, and it lets a sparse `high` datagram, such as an emergency stop, wait a round trip instead of 8 ms.
 
 ## Test
 
-`PathFailoverTest`: `SparseTrafficSurvivesOneWayPathDeath` and the four tests after it. The expected failure is `DenseTrafficSurvivesOneWayPathDeath`.
-
-## Cost
-
-The table. Light `high` traffic, and `high` traffic with heavy jitter, no longer has the bound of 8 ms on its wait. `FeedbackCostTest` allows one more feedback packet per light datagram.
-Around a stall of 100 ms, a gateway with 200 sparse senders and little CPU time has 99.5% on time instead of 100%.
+`FaultlessPathTest` guards against the four regressions. The expected failures are in `open_sender_issues_test.cpp`.
