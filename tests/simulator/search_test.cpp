@@ -169,6 +169,12 @@ TEST(SearchSeedTest, SeveralPolicersKeepCapacityAndGuarantee) {
                      failures.empty(), failures);
 }
 
+TEST(SearchSeedTest, NothingIsLostShortlyAfterPlannedMove) {
+  const std::string failures = find_failure_with_operators(5'800'104);
+  expect_known_issue("A datagram can be lost shortly after a planned move", failures.empty(),
+                     failures);
+}
+
 TEST(SearchSeedTest, HoldLeavesSecondLegItsTime) {
   expect_no_failures_with_operators({2044, 91'000'032, 20'000'084, 20'007'756});
 }
