@@ -18,7 +18,8 @@ If it has ever polled, the calls must be 250 ms apart. Waiting without limit wou
 
 ## Test
 
-`test_is_closed_waits_for_application_that_polls_less_often`.
+`test_is_closed_waits_for_application_that_polls_less_often`. At first, each `close` of a client restarted the 250 ms, so signal
+handlers that called it could nest without end: `test_repeated_shutdown_does_not_prolong_the_wait_for_a_poll`.
 
 ## Cost
 

@@ -20,9 +20,8 @@ class CloseTracker {
   }
   void record_poll() {
     poll_timeout_ = kPollTimeout;
-    restart_wait();
+    poll_deadline_ = kNever;
   }
-  void restart_wait() { poll_deadline_ = kNever; }
   [[nodiscard]] bool is_closed(bool has_ended, bool has_events) const {
     return has_ended && (!has_events || ignores_events_);
   }

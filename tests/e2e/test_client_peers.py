@@ -133,3 +133,13 @@ def test_default_peer_is_the_current_gateway(link: Link, clients: ClientGroup) -
     assert client.get_peer(mpdgram.DEFAULT_PEER).name == link.gateway.address
     with pytest.raises(mpdgram.NotFoundError):
         clients.attach_client(link.gateway).client.get_peer(mpdgram.DEFAULT_PEER)
+
+
+def test_repeated_shutdown_does_not_prolong_the_wait_for_a_poll(link, clients):
+    member = clients.attach_client(link.robot)
+    wait_for_connections(clients, member, 1)
+    deadline = time.monotonic() + 10
+    while not member.client.is_closed:
+        assert time.monotonic() < deadline
+        member.client.start_shutdown()
+        member.client.process()

@@ -156,8 +156,9 @@ class LocalClient final : public Client {
     }
     const bool had_ended = has_ended() && !is_close_unprocessed_;
     close_deadline_ = std::min(close_deadline_, get_time() + kClientCloseTimeout);
+    const CloseTracker previous_tracker = close_tracker_;
     process();
-    close_tracker_.restart_wait();  // That call was not the application's.
+    close_tracker_ = previous_tracker;  // That call was not the application's.
     is_close_unprocessed_ = has_ended() && !had_ended;
     update_descriptor();
   }
