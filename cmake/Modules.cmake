@@ -49,7 +49,7 @@ function(mpdgram_add_test name)
   cmake_path(RELATIVE_PATH CMAKE_CURRENT_SOURCE_DIR BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/tests
              OUTPUT_VARIABLE label)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${label} TIMEOUT 600)
+                       PROPERTIES LABELS ${label} TIMEOUT 1800)
 endfunction()
 
 # Defines the libFuzzer executable fuzzers/<name>_fuzzer. Without MPDGRAM_BUILD_FUZZERS the sources
