@@ -28,3 +28,9 @@ The wrong guess was that a rejection sends a robot to its next gateway at once. 
 cannot be authenticated, so the attempt continued for 1.5 s, and four of them blocked the search. Such an
 attempt still continues, because the rejection may be forged, but it no longer counts towards the
 limit of four, and the next one starts at once. About 0.25 s of what remains is the old process's shutdown.
+
+## The Debian packages
+
+In a minimal Debian 12 system, `apt` replaced both packages of 0.3.0 with those of fbda4e4f, went back, and upgraded again. The daemons carried datagrams during
+and after each step. Edited settings, keys and their permissions stayed, the Python example of 0.3.0 ran, and `events` and `reconcile` read the mixed logs
+without a contradiction. The system had no running systemd, so the units' commands were restarted directly.

@@ -32,6 +32,8 @@ class FrameReceiver {
   [[nodiscard]] std::optional<ReceivedFrame> receive_frame();
   /// The decoder has lost its state, or has not got frames that receive_frame returned.
   void reset_stream();
+  /// Asks the sender for a keyframe after the frame `frame_number`.
+  void request_keyframe(std::uint64_t frame_number, Duration frame_lifetime);
   /// Returns true if it is requesting a keyframe, and an operator's lease refuses that.
   [[nodiscard]] bool is_request_refused() const {
     return is_leased_to_other_ && !reference_number_ && client_.get_time() < next_request_time_;
@@ -43,7 +45,6 @@ class FrameReceiver {
   [[nodiscard]] std::optional<ReceivedFrame> handle_frame(FrameMessage message,
                                                           const Datagram& datagram);
   void record_cause(StallCause cause);
-  void request_keyframe(std::uint64_t frame_number, Duration frame_lifetime);
 
   Client& client_;
   ChannelSettings settings_;

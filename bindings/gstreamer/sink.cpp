@@ -28,13 +28,8 @@ Duration get_buffer_age(GstBaseSink* element, GstBuffer* buffer) {
 }
 
 bool is_upstream_live(GstBaseSink* element) {
-  gboolean is_live = FALSE;
-  GstQuery* const query = gst_query_new_latency();
-  if (gst_pad_peer_query(element->sinkpad, query) != FALSE) {
-    gst_query_parse_latency(query, &is_live, nullptr, nullptr);
-  }
-  gst_query_unref(query);
-  return is_live != FALSE;
+  const Owned<GstPad> source_pad{gst_pad_get_peer(element->sinkpad)};
+  return source_pad && is_stream_live(source_pad.get());
 }
 
 Sink::Sink(GstBaseSink* element, std::unique_ptr<Client> client, SinkSettings settings,
@@ -81,6 +76,8 @@ void Sink::set_caps(const GstCaps* caps) {
 
 void Sink::attach_encoder() {
   std::uint64_t max_bitrate = settings_.max_bitrate;
+  bool restarts_at_change = false;
+  std::shared_ptr<const EncoderInput> input;
   if (auto encoder = EncoderControl::find_upstream(element_->sinkpad)) {
     if (get_max_bitrate(&*encoder) == 0) {
       post_warning(GST_ELEMENT(element_),
@@ -88,15 +85,19 @@ void Sink::attach_encoder() {
                        encoder->get_name() + " has none set. Set its `" +
                        encoder->get_traits().bitrate_property + "`, or the sink's `max-bitrate`.");
     }
-    const bool restarts_at_change = encoder->get_traits().restarts_at_change;
-    auto input = EncoderInput::attach(std::move(*encoder));
+    restarts_at_change = encoder->get_traits().restarts_at_change;
+    input = EncoderInput::attach(std::move(*encoder));
     max_bitrate = max_bitrate > 0 ? max_bitrate : input->get_configured_bitrate();
-    const std::scoped_lock lock{mutex_};
-    restarts_at_change_ = restarts_at_change;
-    encoder_input_ = std::move(input);
   }
+  const bool is_new_input = attached_inputs_.insert(input).second;
+  const std::scoped_lock lock{mutex_};
+  if (!is_new_input && input == encoder_input_) {
+    return;
+  }
+  restarts_at_change_ = restarts_at_change;
+  encoder_input_ = std::move(input);
+  bitrate_limit_ = 0;
   if (max_bitrate > 0) {
-    const std::scoped_lock lock{mutex_};
     sender_.start_rate_control({settings_.min_bitrate, max_bitrate, restarts_at_change_});
   }
 }
@@ -114,7 +115,14 @@ Duration Sink::update_paused_duration(GstBuffer* buffer) {
   GstElement* const element = GST_ELEMENT(element_);
   const Duration duration = pauses_.update_base_time(Duration{gst_element_get_base_time(element)});
   if (duration > Duration::zero() && is_upstream_live(element_)) {
-    pauses_.add_pause(Duration{gst_element_get_current_running_time(element)}, duration);
+    // Lagging timestamps were behind the running time at the pause. The margin is for their jitter.
+    const Duration lag = previous_lag_ > kLongPipelineDelay && lag_meter_.is_at_source()
+                             ? previous_lag_ - kLongPipelineDelay
+                             : Duration::zero();
+    pauses_.add_pause(Duration{gst_element_get_current_running_time(element)} - lag, duration);
+  }
+  if (const Duration lag = lag_meter_.get_lag(); lag != Duration::max()) {
+    previous_lag_ = lag;
   }
   const auto time = to_running_time(element_->segment, GST_BUFFER_DTS_OR_PTS(buffer));
   return time ? pauses_.get_paused_duration_since(*time) : Duration::zero();
@@ -127,9 +135,10 @@ Sink::FrameAge Sink::update_frame_age(GstBuffer* buffer, Duration paused_duratio
   }
   age += paused_duration;
   const Duration usual_age = delay_estimator_.update_delay(age);
-  // Live timestamps that are usually ahead of the clock still show an unusual delay.
-  const Duration lead = std::max(-usual_age, Duration::zero());
-  return {age + lead, usual_age + lead};
+  // Live timestamps that are ahead of the clock still show the time spent in the pipeline.
+  const Duration lead = std::max(
+      -usual_age, lag_meter_.get_lead(to_running_time(element_->segment, GST_BUFFER_PTS(buffer))));
+  return {age + lead, usual_age + lead, lead};
 }
 
 GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
@@ -144,14 +153,14 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
               : FrameDependencies{!GST_BUFFER_FLAG_IS_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT)};
   dependencies.is_keyframe &= !dependencies.lacks_parameter_sets;
   const Duration paused_duration = update_paused_duration(buffer);
-  const auto [age, usual_age] = update_frame_age(buffer, paused_duration);
+  const auto [age, usual_age, lead] = update_frame_age(buffer, paused_duration);
   const bool is_stale =
       usual_age - lag_meter_.get_lag() > std::max(kLongPipelineDelay, settings_.lifetime);
   const FrameMessage message{
       .type = dependencies.is_keyframe ? MessageType::keyframe : MessageType::delta_frame,
       .is_reference = dependencies.is_reference,
-      .pipeline_delay =
-          get_timestamp_age(element_, GST_BUFFER_PTS(buffer)) + paused_duration - (age - usual_age),
+      .pipeline_delay = get_timestamp_age(element_, GST_BUFFER_PTS(buffer)) + lead +
+                        paused_duration - (age - usual_age),
       .presentation_time = to_running_time(element_->segment, GST_BUFFER_PTS(buffer)),
       .decode_time = to_running_time(element_->segment, GST_BUFFER_DTS(buffer)),
       .caps = dependencies.is_keyframe ? caps_ : std::string_view{},
@@ -177,7 +186,7 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
                      "tune=zerolatency), a queue is full, or the timestamps lag the clock. Frames "
                      "that are held for longer than both 500 ms and `lifetime` are dropped.");
   }
-  // The first buffer shows that the pipeline is linked, and that the encoder is running.
+  // A stream's first buffer shows that the pipeline is linked, and that the encoder is running.
   if (!std::exchange(has_buffer_, true)) {
     attach_encoder();
   }

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "bindings/gstreamer/encoder_input.h"
@@ -45,6 +46,8 @@ class Sink {
 
   void set_caps(const GstCaps* caps);
   [[nodiscard]] GstFlowReturn send_buffer(GstBuffer* buffer);
+  /// The stream may come from another encoder, as behind an input-selector.
+  void handle_stream_start() { has_buffer_ = false; }
   void handle_end_of_stream() { has_ended_ = true; }
   void handle_flush();
 
@@ -52,6 +55,7 @@ class Sink {
   struct FrameAge {
     Duration actual;
     Duration usual;
+    Duration lead;  ///< Of the timestamps over the clock. Both ages include it.
   };
 
   void configure_encoder(const EncoderControl& encoder) const;
@@ -84,6 +88,9 @@ class Sink {
   TimestampLagMeter lag_meter_;
   PipelineDelayEstimator delay_estimator_;
   PauseHistory pauses_;
+  Duration previous_lag_{};
+  /// Includes earlier encoders, whose settings cannot be restored while they may be running.
+  std::set<std::shared_ptr<const EncoderInput>> attached_inputs_;
   bool has_buffer_ = false;
   bool has_warned_of_delay_ = false;
 

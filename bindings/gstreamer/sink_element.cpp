@@ -158,6 +158,13 @@ GstStateChangeReturn change_sink_state(GstElement* element, GstStateChange trans
   return result;
 }
 
+// GstBaseSink would add the pipeline's latency, which is that of other sinks, to each wait.
+gboolean send_sink_event(GstElement* element, GstEvent* event) {
+  return GST_EVENT_TYPE(event) == GST_EVENT_LATENCY
+             ? gst_pad_push_event(GST_BASE_SINK_PAD(element), event)
+             : GST_ELEMENT_CLASS(mpdgram_sink_parent_class)->send_event(element, event);
+}
+
 void override_sink_functions(GstBaseSinkClass* sink_class) {
   sink_class->get_caps = [](GstBaseSink*, GstCaps* filter) {
     return restrict_to_whole_frames(filter).release();
@@ -172,12 +179,14 @@ void override_sink_functions(GstBaseSinkClass* sink_class) {
   sink_class->event = [](GstBaseSink* element, GstEvent* event) {
     if (GST_EVENT_TYPE(event) == GST_EVENT_EOS) {
       get_state(element).sink->handle_end_of_stream();
+    } else if (GST_EVENT_TYPE(event) == GST_EVENT_STREAM_START) {
+      get_state(element).sink->handle_stream_start();
     } else if (GST_EVENT_TYPE(event) == GST_EVENT_FLUSH_STOP) {
       get_state(element).sink->handle_flush();
     }
     return GST_BASE_SINK_CLASS(mpdgram_sink_parent_class)->event(element, event);
   };
-  // A frame of a file waits for its time. A live one must not wait for the pipeline's latency.
+  // A frame of a file waits for its time. A live one never waits.
   sink_class->get_times = [](GstBaseSink* element, GstBuffer* buffer, GstClockTime* start,
                              GstClockTime* end) {
     if (get_buffer_age(element, buffer) < Duration::zero() && !is_upstream_live(element)) {
@@ -209,6 +218,7 @@ void mpdgram_sink_class_init(MpdgramSinkClass* klass) {
   install_sink_properties(object_class);
   override_sink_functions(&klass->parent);
   GST_ELEMENT_CLASS(klass)->change_state = change_sink_state;
+  GST_ELEMENT_CLASS(klass)->send_event = send_sink_event;
 
   static GstStaticPadTemplate pad_template =
       GST_STATIC_PAD_TEMPLATE("sink", GST_PAD_SINK, GST_PAD_ALWAYS, GST_STATIC_CAPS_ANY);

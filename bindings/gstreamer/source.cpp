@@ -184,6 +184,9 @@ void Source::set_timestamps(GstBuffer* buffer, const ReceivedFrame& frame) {
   }
   const Duration offset =
       timestamps_.update_offset(message, now - frame.age_bound, get_max_drift(frame.lifetime));
+  if (timestamps_.poll_keyframe_request(now - frame.age_bound)) {
+    receiver_->request_keyframe(message.frame_number, frame.lifetime);
+  }
   GST_BUFFER_PTS(buffer) = (*message.presentation_time + offset).count();
   if (message.decode_time) {
     GST_BUFFER_DTS(buffer) = (*message.decode_time + offset).count();

@@ -27,20 +27,42 @@ class TimestampMapper {
          std::chrono::abs(time + *offset_ - send_time) > max_drift)) {
       offset_ = std::max(send_time, min_next_time_) - time;
     }
+    const bool is_late = send_time - (time + *offset_) > max_drift;
+    if (!is_late) {
+      request_time_.reset();
+    } else if (!request_time_) {
+      request_time_ = std::max(send_time + kMinLateDuration, min_request_time_);
+    }
     min_next_time_ =
         std::max(min_next_time_,
                  std::min(presentation_time + *offset_, send_time + kMaxLead) + kMinFrameInterval);
     return *offset_;
   }
 
+  /// Returns whether to request a keyframe, because reordered frames stay late until the next one.
+  /// Call it after update_offset, with the same `send_time`.
+  [[nodiscard]] bool poll_keyframe_request(Duration send_time) {
+    if (!request_time_ || send_time < *request_time_) {
+      return false;
+    }
+    min_request_time_ = send_time + kRequestInterval;
+    request_time_ = min_request_time_;
+    return true;
+  }
+
  private:
+  /// Longer than a run of B-frames, which can be late although the offset is right.
+  static constexpr Duration kMinLateDuration = std::chrono::milliseconds{250};
+  static constexpr Duration kRequestInterval = std::chrono::seconds{2};
   /// The resolution of Matroska's timestamps.
   static constexpr Duration kMinFrameInterval = std::chrono::milliseconds{1};
   /// Limits the effect of one wrong timestamp on the later frames.
   static constexpr Duration kMaxLead = std::chrono::seconds{1};
 
   std::optional<Duration> offset_;
-  Duration min_next_time_{};  ///< Just after every presentation time so far.
+  Duration min_next_time_{};              ///< Just after every presentation time so far.
+  std::optional<Duration> request_time_;  ///< Set while every frame is late.
+  Duration min_request_time_{};
   bool has_reordering_ = false;
 };
 

@@ -35,6 +35,7 @@ Ending a first limit after 200 ms without a queue gave 99.8% in the first column
 The earlier rule, which ended a limit on a link 1.3 times as fast, also fired in lasting overload. With it, Jain's index in `shallow-backhaul` was 0.925
 (5 seeds; 0.3.0: 0.969), and it is now 0.979. Without any such rule, recorded radio links missed 6.74% instead of 6.53%. So it remains
 for a link that the sender has filled itself (6.69%), and for one that is twice as fast (6.60%).
+`OverloadTest.ShallowBackhaulIsSharedFairly` requires 0.96. With only the factor of 1.3 restored, and no wait for the drain, it fails narrowly, at 0.9595.
 
 On 20 seeds of the scenario of 3300131, the start of traffic explains all refusals: 99.08 became 99.86%.
 In that of 3400139, a real failover meets 71 ms of jitter. It stays open, at 95.6% instead of 93.5%. The suspension's new threshold gave 1.3 points, and a shorter memory of the jitter 1.6.

@@ -31,7 +31,7 @@ Simulated, 20 seeds; percent of video and of control on time:
 | 20/s; 3 Mbit/s, as a second primary | 100, 79.0 | 100, 100 | The budget |
 
 A model that tested this fix found two regressions with messages of 60 kB. They followed control onto a standby on which one packet used up its slack, which left 67% of control on time.
-That slack must now cover two packets, which gives 100%. And messages with a lifetime of up to 300 ms waited for control until they were late. They are now exempt from both waits:
+That slack must now cover two packets, which gives 100%. And messages with a lifetime of up to 300 ms waited for control until they were late. An exemption from both waits [never applied](N-rest-of-message-dropped.md), so the gain is from leaving time for the rest of a batch:
 69% of them are on time on 8 seeds, as before the fix, instead of 35%.
 
 ## Still open

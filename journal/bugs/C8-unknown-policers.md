@@ -34,4 +34,4 @@ From 1 to 4 s after a policer's end, 94.7% are still on time (10 seeds). Trains 
 
 ## Test
 
-`PolicerModelTest.LaterLossDoesNotHideTruncatedKeyframe`.
+`PolicerModelTest.LaterLossDoesNotHideTruncatedKeyframe` and `ImpreciseRateGrowsSlowlyUntilBatchIsRefused`.

@@ -32,3 +32,9 @@ now refused only if that saves such a frame.
 ## Cost
 
 A move to a more distant gateway starts later by the difference of the round trips.
+
+## Still open
+
+The seeds 52001796 and 52001496 of the operator search report a needless refusal about 1 s after a move. The hold has ended by then. The sender's admission refuses a batch that directly follows a long message,
+on a path whose round trip leaves it little time. Without their drains, the same scenarios have as many such refusals: 4 batches in the first, and 9 datagrams of that flow in the second.
+The checker attributes one to the move if the flow has no other miss nearby. No change of the move can remove them, and the admission was left as it is.

@@ -21,4 +21,4 @@ A second model found that the first version left out channels which the holder d
 
 ## Test
 
-`PreemptionTest.OnlyOperatorThatHasWaitedForAnotherStartsWithGap`
+`PreemptionTest.OnlyOperatorThatHasWaitedForAnotherStartsWithGap`, `PreemptionTest.GapOfWaitingOperatorIncludesChannelsThatHolderDoesNotRead`

@@ -45,3 +45,6 @@ The rows of UDP channels have no
 That stays open. A model showed it with a second client that first sent 50 ms before the daemon's crash: up to 11 of its identifiers named the first client's rows. The logs are then the same as if
 the first client had sent those datagrams, so the only remedy would empty every identifier of a crashed sole client, which release 0.3.0 gave.
 Expected to fail: `SendIdTranslatorTest.OmitsIdentifiersOfClientThatNoCommitHas`.
+
+A later attempt emptied the first N identifiers, where N is the number of datagrams that only the receiver's log has. In that model's script, false matches fell from 9, 9 and 11 to 0 in three runs.
+But if the second client's datagrams were lost, 11 still matched in one of three runs (8 without the change), because no log counts them. It would also empty the first identifiers of every crashed sole client, so it was not kept.

@@ -23,4 +23,4 @@ The trailer waits for the new segment, as after a failed commit. A connection th
 ## Cost
 
 A crash in the milliseconds between the new segment and the old one's trailer leaves two interrupted segments. A segment that was moved away still gets its trailer at once.
-A crash right after that, or before a process's first commit, is not listed.
+[A later fix](W12-crash-without-segment.md) lists each of these crashes once.

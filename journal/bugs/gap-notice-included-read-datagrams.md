@@ -27,6 +27,13 @@ whose datagram was dropped: either order leaves the same queue and the same coun
 Any two readings with the same `InErrors` now clear all sends between them, at no cost. And 512 checks are reserved for sends at which the socket may be
 full, so those to a prompt reader no longer use them up. The rate of checks is the same.
 
+A repeated run of the test under load showed two more causes, in 5 of about 200 runs:
+
+- **A batch crossed the limit.** The choice between one send call and single checked sends looked only at what was already sent. After a sample of 79 datagrams, a batch of 16
+  overflowed the socket, and its 14 read datagrams were in the gap. The choice now counts the batch. That costs single sends somewhat earlier.
+- **One late probe.** For 10 s after the loopback device has deferred a probe, any send may take 20 ms to arrive, so all those before an overflow are in doubt. That is open.
+  The other tests of `FullSocketTest` wait for their probes, because their subject is a prompt device.
+
 ## Other attempts
 
 | Attempt | Result |
@@ -40,4 +47,4 @@ A notice enters the socket after the datagram, so an application can always igno
 ## Test
 
 `FullSocketTest.GapNoticeIsExactAboveRateOfCheckedSends`.
-`WithoutUdpDiagTest.GapNoticeIsExactIfAnotherSenderOverflowsSocketDuringSend` and `FullSocketTest.GapNoticeIsExactInContinualOverflow` are expected to fail.
+`WithoutUdpDiagTest.GapNoticeIsExactIfAnotherSenderOverflowsSocketDuringSend`, `FullSocketTest.GapNoticeIsExactInContinualOverflow` and `GapNoticeIsExactAfterLateLoopbackPacket` are expected to fail.

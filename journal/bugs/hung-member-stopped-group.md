@@ -26,4 +26,4 @@ The robots of healthy members now get 759 to 775 of 800 `delivered` instead of 9
 
 ## Cost
 
-Two listings per trial, within a tenth of a worker's time, and one more old datagram in the hung socket. With RPS on the loopback device there are no trials.
+Two listings per trial, within a tenth of a worker's time, and one more old datagram in the hung socket. With RPS on the loopback device, a trial [takes longer](hung-member-stopped-group-with-rps.md).

@@ -124,18 +124,6 @@ MoveBounds compute_move_bounds(const scenario::Scenario& scenario) {
   return {transit_time, transit_time + queue_time + kWaitMargin};
 }
 
-/// Returns true if a flow cannot wait for the end of the old downlink, which the robot therefore
-/// requests at once. Jitter can then make that request overtake the new gateway's Connected.
-bool ends_downlink_at_once(const scenario::Scenario& scenario) {
-  for (std::size_t flow = 0; flow < scenario.traffic.size(); ++flow) {
-    if (scenario.traffic[flow].direction == emulation::Direction::down &&
-        !has_long_messages(scenario, flow) && is_refusal_justified(scenario, flow, {})) {
-      return true;
-    }
-  }
-  return false;
-}
-
 /// Returns the misses that were offered in `span`, by flow and sender. The gateways are one sender,
 /// because a move passes between them.
 auto group_misses(const TakeoverHistory& history, TimeSpan span) {
@@ -172,13 +160,6 @@ void append_losses(const TakeoverHistory& history, const scenario::Scenario& sce
     return move.contains(time) && time + scenario.get_lifetime(miss.datagram->flow) > move_time;
   };
   const auto is_loss = [&](const PlannedMoveLoss& miss) {
-    if (!miss.datagram->is_accepted && miss.sender.role == history::ProcessRole::gateway &&
-        miss.datagram->refusal_reason == RefusalReason::not_connected &&
-        TimeSpan{move_time, move_time + compute_move_bounds(scenario).transit_time / 2}.contains(
-            miss.datagram->offer_time) &&
-        ends_downlink_at_once(scenario)) {
-      return false;
-    }
     return miss.datagram->is_accepted ||
            !is_refusal_justified(scenario, miss.datagram->flow,
                                  miss.datagram->offer_time - move_time);

@@ -19,7 +19,6 @@ struct GeneratedScenario {
   std::uint32_t fault_end_s = 0;  ///< No event starts later.
   std::uint32_t gateway_count = 1;
   bool is_rolling_restart = false;
-  bool has_heavy_jitter = false;  ///< Its senders also refuse a few batches without any move.
   /// Set for a scenario of generate_capacity_scenario: the share of the datagrams below `high`
   /// priority that the links can certainly deliver on time.
   std::optional<double> fitting_ratio;

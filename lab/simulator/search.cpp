@@ -58,10 +58,10 @@ std::string describe_failure(const Json& report, const GeneratedScenario& genera
   return is_recovery_expected ? check_recovery(report) : "";
 }
 
-/// Returns true if the robot of `scenario` has misses of the report's `key` even if it stays at any
+/// Returns true if the robot of `scenario` loses accepted datagrams even if it stays at any
 /// one gateway. The checker may then have blamed a planned move for a rare miss that has another
 /// cause.
-bool misses_without_moves(const scenario::Scenario& scenario, const char* key) {
+bool misses_without_moves(const scenario::Scenario& scenario) {
   constexpr int kDurationFactor = 3;
   const auto is_drain = [](const scenario::Event& event) {
     return event.kind == scenario::EventKind::drain && event.gateway;
@@ -83,7 +83,7 @@ bool misses_without_moves(const scenario::Scenario& scenario, const char* key) {
       event.until.reset();
     }
     const Result<Json> report = simulate_scenario(control, {.thread_count = 1});
-    return report && report->at("takeovers").at(key) > 0;
+    return report && report->at("takeovers").at("accepted_and_lost") > 0;
   });
 }
 
@@ -91,15 +91,9 @@ Result<Json> simulate_with_control(const scenario::Scenario& scenario,
                                    const GeneratedScenario& generated) {
   Result<Json> report =
       simulate_scenario(scenario, {.policy = generated.policy, .thread_count = 1});
-  if (report && report->at("violation_examples").contains("planned_move_loss")) {
-    Json& examples = report->at("violation_examples");
-    const bool is_refusal =
-        examples.at("planned_move_loss").get<std::string>().find("refused") != std::string::npos;
-    if (misses_without_moves(scenario, is_refusal && generated.has_heavy_jitter
-                                           ? "would_block"
-                                           : "accepted_and_lost")) {
-      examples.erase("planned_move_loss");
-    }
+  if (report && report->at("violation_examples").contains("planned_move_loss") &&
+      misses_without_moves(scenario)) {
+    report->at("violation_examples").erase("planned_move_loss");
   }
   return report;
 }

@@ -294,8 +294,7 @@ GeneratedScenario generate_takeover_scenario(std::uint64_t seed) {
     const bool has_mixed_lifetimes = seed % 32 == 24 || seed % 44 == 28;
     return {
         .text = RollingRestartWriter{seed}.write_scenario(has_heavy_jitter, has_mixed_lifetimes),
-        .is_rolling_restart = true,
-        .has_heavy_jitter = has_heavy_jitter};
+        .is_rolling_restart = true};
   }
   GeneratedScenario scenario =
       kind == 1 ? QuietFleetWriter{seed}.write_scenario() : generate_fault_scenario(seed);

@@ -59,6 +59,11 @@ class EndpointAdapter : public Interface {
       flush();
     }
   }
+  void release_datagram(const DeliveryId& id, endpoint::ReadResult result) final {
+    if (core_.release_datagram(id, result)) {
+      flush();
+    }
+  }
   std::optional<Event> poll_event() final {
     close_tracker_.record_poll();
     auto event = poll_output([this] { return core_.poll_event(); });
@@ -244,6 +249,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   }
   [[nodiscard]] bool has_standby(PeerId robot) const override {
     return get_core().has_standby(robot);
+  }
+  [[nodiscard]] bool may_have_previous_downlink(PeerId robot) const override {
+    return get_core().may_have_previous_downlink(robot);
   }
   [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {
     return get_core().find_robot(name);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <filesystem>
 
 #include "base/error.h"
 #include "mpdgram/clock.h"
@@ -24,6 +25,18 @@ template <typename Config>
                       kMaxStatedClockError.count());
   }
   return {};
+}
+
+/// Returns `config` with a `state_directory` that stays valid if the application changes its
+/// working directory. It stays relative if this user cannot search that directory's ancestors.
+template <typename Config>
+[[nodiscard]] Config resolve_state_directory(Config config) {
+  std::error_code error;
+  const auto working_directory = std::filesystem::current_path(error);
+  if (!config.state_directory.empty() && exists(working_directory / ".", error)) {
+    config.state_directory = working_directory / config.state_directory;
+  }
+  return config;
 }
 
 }  // namespace mpdgram::api

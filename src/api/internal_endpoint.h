@@ -9,6 +9,7 @@
 #include "base/operator_presence.h"
 #include "base/robot_counters.h"
 #include "base/transmission.h"
+#include "core/endpoint/read_result.h"
 #include "core/gateway/peer_changes.h"
 #include "core/gateway/service_states.h"
 #include "mpdgram/gateway.h"
@@ -28,6 +29,9 @@ class ForwardingReceiver {
   /// Must be called once for each taken datagram, in any order, also after its connection's Reset.
   /// Causes no Gap event.
   virtual void settle_datagram(const DeliveryId& id, Disposition disposition) = 0;
+  /// States that no local application can still read a taken datagram, which a planned move waits
+  /// for. Must be called once for each, before or after settle_datagram.
+  virtual void release_datagram(const DeliveryId& /*id*/, endpoint::ReadResult /*result*/) {}
 };
 
 /// `Interface` is Robot or Gateway.
@@ -76,6 +80,8 @@ class InternalGateway : public InternalEndpoint<Gateway> {
  public:
   /// Returns true if `robot` has a standby connection here, and its own gateway is silent.
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
+  /// Returns false once `robot` has stated that it receives on no previous connection.
+  [[nodiscard]] virtual bool may_have_previous_downlink(PeerId robot) const = 0;
   /// Returns true once the last datagram of a robot that has moved away was taken or given up.
   [[nodiscard]] virtual bool has_left(PeerId robot) const = 0;
   /// Returns true if datagrams to `robot` wait for transmission.

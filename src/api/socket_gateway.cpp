@@ -125,10 +125,11 @@ Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
 
 Result<std::vector<std::unique_ptr<Gateway>>> open_gateway_workers(const GatewayConfig& config,
                                                                    std::size_t worker_count) {
-  return api::open_socket_gateways(config, worker_count, io::Clock{}).map([](auto workers) {
-    return std::vector<std::unique_ptr<Gateway>>{std::move_iterator{workers.begin()},
-                                                 std::move_iterator{workers.end()}};
-  });
+  return api::open_socket_gateways(api::resolve_state_directory(config), worker_count, io::Clock{})
+      .map([](auto workers) {
+        return std::vector<std::unique_ptr<Gateway>>{std::move_iterator{workers.begin()},
+                                                     std::move_iterator{workers.end()}};
+      });
 }
 
 Result<std::unique_ptr<Gateway>> open_gateway(const GatewayConfig& config) {

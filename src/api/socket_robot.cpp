@@ -200,7 +200,7 @@ Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& conf
 }  // namespace api
 
 Result<std::unique_ptr<Robot>> open_robot(const RobotConfig& config) {
-  return api::open_socket_robot(config, io::Clock{});
+  return api::open_socket_robot(api::resolve_state_directory(config), io::Clock{});
 }
 
 }  // namespace mpdgram

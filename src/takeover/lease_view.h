@@ -32,6 +32,8 @@ class LeaseView {
   bool expire_lease(TimePoint now, bool is_robot_reachable = true);
   /// Ends the view of a lease that may continue elsewhere.
   void forget_lease();
+  /// Logs the expiry of a lease, which need not be the one in view.
+  void log_expiry(const std::string& holder_name, bool is_supervisor) const;
 
   /// Returns what apply_status would.
   [[nodiscard]] bool is_change(const LeaseStatus& status) const {
@@ -47,8 +49,14 @@ class LeaseView {
   [[nodiscard]] bool is_held_by_supervisor() const { return is_supervisor_; }
 
  private:
+  /// Returns true if the lease that `status` ends has run out.
+  [[nodiscard]] bool has_expired(TimePoint send_time, const LeaseStatus& status) const;
   /// `detail` is for the stored record, and `action` for the message.
-  void log_holder(std::string detail, std::string_view action) const;
+  void log_change(const std::string& holder_name, bool is_supervisor, std::string detail,
+                  std::string_view action) const;
+  void log_holder(std::string detail, std::string_view action) const {
+    log_change(holder_name_, is_supervisor_, std::move(detail), action);
+  }
 
   Host& host_;
   std::string robot_name_;

@@ -1,3 +1,5 @@
+#include <sys/fsuid.h>
+
 #include <gmock/gmock.h>
 
 #include "api/loopback_fixture.h"
@@ -41,6 +43,49 @@ TEST_F(OpenTest, RejectsStateDirectoryOfRunningEndpoint) {
   robot_config.state_directory = gateway_config.state_directory;
   EXPECT_THAT(get_error_message(open_robot(robot_config)),
               HasSubstr(gateway_config.state_directory.string()));
+}
+
+using WorkingDirectoryTest = LoopbackFixture;
+
+TEST_F(WorkingDirectoryTest, RelativeStateDirectoriesSurviveChange) {
+  const auto initial_directory = std::filesystem::current_path();
+  const auto other_directory = directory.get_path() / "other";
+  create_directory(other_directory);
+  current_path(directory.get_path());
+  RobotConfig& config = add_robot();
+  config.state_directory = "robot";
+  gateway_config.state_directory = "gateway";
+  const Application& gateway = start_gateway();
+  const Application& robot = connect_robot(config);
+
+  current_path(other_directory);
+  EXPECT_TRUE(run_until([&] {
+    std::ignore = robot.get_robot().send(to_payload("payload"), kLongLifetime);
+    return !gateway.payloads.empty();
+  }));
+  applications.clear();
+
+  EXPECT_TRUE(std::filesystem::is_empty(other_directory));
+  current_path(initial_directory);
+}
+
+TEST_F(WorkingDirectoryTest, RelativeStateDirectoryNeedsNoAccessToAncestors) {
+  using std::filesystem::perms;
+  const auto initial_directory = std::filesystem::current_path();
+  const auto working_directory = directory.get_path() / "working";
+  create_directory(working_directory);
+  permissions(working_directory, perms::all);
+  current_path(working_directory);
+  permissions(directory.get_path(), perms::none);
+  const int initial_user = setfsuid(65534);  // Root could search any directory.
+
+  gateway_config.state_directory = "gateway";
+  const bool has_opened = open_gateway(gateway_config).has_value();
+
+  setfsuid(static_cast<uid_t>(initial_user));
+  permissions(directory.get_path(), perms::owner_all);
+  current_path(initial_directory);
+  EXPECT_TRUE(has_opened);
 }
 
 TEST_F(OpenTest, RejectsListenAddressInUse) {

@@ -6,6 +6,7 @@
 
 #include <gmock/gmock.h>
 
+#include "api/client/worker_link.h"
 #include "daemon/clients/peer_summary.h"
 
 namespace mpdgram::daemon {
@@ -41,6 +42,27 @@ TEST_F(ClientPortTest, ForgetsDetachedClientWhoseSocketIsStillReferenced) {
   ASSERT_THAT(ports.list_clients(), testing::IsEmpty());
   EXPECT_TRUE(poller.wait_for_events(Duration::zero()).empty());
   EXPECT_NO_THROW(ports.handle_readable(0));
+}
+
+TEST_F(ClientPortTest, InitialGapStartsAtFirstSequenceNumberOfThisDaemon) {
+  ASSERT_TRUE(
+      add_client_port(ports, mailbox, ipc::PeerKind::leased_robot, [](PeerId) { return Peer{}; }));
+  ports.handle_event({kOnlyPeer, 1, Connected{}}, "r1");
+  ports.handle_event({kOnlyPeer, 1, Gap{500, 2}}, "r1");
+  ports.handle_event({kOnlyPeer, 1, Gap{502, 1}}, "r1");
+  auto [client_end, daemon_end] = ipc::create_link().value();
+  api::ClientState state;
+  api::WorkerLink link{std::move(client_end.socket),
+                       ipc::ClaimTable::map_memory(client_end.claim_memory).value(),
+                       {.channels = {7}},
+                       ipc::PeerKind::leased_robot,
+                       state};
+  post_link(std::move(daemon_end));
+  ports.handle_readable(0);
+  link.exchange_messages();
+
+  EXPECT_EQ(state.poll_event().value().detail, EventDetail{Connected{}});
+  EXPECT_EQ(state.poll_event().value().detail, (EventDetail{Gap{500, 3}}));
 }
 
 TEST(PeerSummaryTest, KeepsTheNewConnectionAndTheLeaseThroughAMove) {

@@ -24,6 +24,7 @@ struct AttachedClient {
     EXPECT_TRUE(session.set_subscription({.channels = {0}}));
     session.add_peer(kOnlyPeer, {});
     session.write_event({.detail = Connected{}});
+    session.write_reply(ipc::SubscriptionReply{});
   }
 
   /// Counts how often each sequence number is received or is in a gap.
@@ -205,6 +206,7 @@ TEST_F(ClientSessionTest, WritableFollowsDelayedRefusalAndLossOfTheDaemon) {
   client.session.write_event({.detail = refusal});
   EXPECT_EQ(get_last_event(), EventDetail{refusal});
   client.link.abandon_sends();
+  EXPECT_EQ(get_last_event(), EventDetail{Writable{}});
   client.state.reset_connections(ResetReason::daemon_lost);
   client.state.add_event({.epoch = 1, .detail = Connected{}});
   EXPECT_EQ(get_last_event(), EventDetail{Writable{}});

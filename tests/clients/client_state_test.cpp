@@ -43,6 +43,21 @@ TEST_F(ClientStateTest, ReportsEveryDiscardedDatagramBeforeQueuedReset) {
   EXPECT_EQ(state.get_statistics().datagrams.missed, 3);
 }
 
+TEST_F(ClientStateTest, InitialGapOmitsWhatPreviousAttachmentReported) {
+  state.set_opening(true);
+  state.add_initial_gap({}, 0, {0, 3});
+  state.set_opening(false);
+  add_datagram(3, kNever);
+  EXPECT_TRUE(state.receive_datagram());
+  state.reset_connections(ResetReason::daemon_lost);
+  state.reset_connections(ResetReason::daemon_lost);  // A failed attempt to attach.
+  state.add_event({.detail = Connected{}});
+  state.add_initial_gap({}, 0, {0, 10});
+
+  EXPECT_EQ(poll_events(), (std::vector<EventDetail>{Connected{}, Reset{ResetReason::daemon_lost},
+                                                     Connected{}, Gap{4, 6}}));
+}
+
 TEST_F(ClientStateTest, PlannedResetWaitsForUnreadDatagrams) {
   const Reset reset{ResetReason::drained, true};
   add_datagram(0, kNever);

@@ -74,5 +74,15 @@ TEST_F(PacerTest, ScalingChangesWaitsButNotCredit) {
   EXPECT_EQ(pacer.get_transmit_time(Priority::high), high_priority_time);
 }
 
+TEST_F(PacerTest, CancelledDeferralKeepsCostOfSentPackets) {
+  pacer.handle_packet_sent(now, 500ms, Priority::low);
+  const TimePoint transmit_time = pacer.get_transmit_time(Priority::low);
+  pacer.defer_traffic(now, 100ms);
+  pacer.handle_packet_sent(now, 1ms, Priority::high);
+  pacer.cancel_deferral();
+  EXPECT_EQ(pacer.get_transmit_time(Priority::low), transmit_time + 1ms);
+  EXPECT_LT(pacer.get_transmit_time(Priority::normal), now);
+}
+
 }  // namespace
 }  // namespace mpdgram::congestion

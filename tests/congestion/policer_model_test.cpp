@@ -73,6 +73,22 @@ TEST_F(PolicerModelTest, MeasuresDepthThatOnlyLargeFramesExceed) {
   EXPECT_GT(bucket.rate_error, 0.1);
 }
 
+TEST_F(PolicerModelTest, ImpreciseRateGrowsSlowlyUntilBatchIsRefused) {
+  interval = 2s;
+  const auto bucket = send_frames(10s, make_policer(400e3, 12e3)).value();
+  const auto measure_growth = [&](PolicerModel copy) {
+    const auto packets_per_second = static_cast<int>(bucket.rate / kPacketSize);
+    for (int index = 0; index < packets_per_second; ++index) {
+      copy.handle_packet_sent(now, kPacketSize);
+    }
+    return copy.get_rate() - model.get_rate();
+  };
+  const double growth_without_refusal = measure_growth(model);
+  model.handle_refusal();
+  EXPECT_GT(growth_without_refusal, 0);
+  EXPECT_LT(growth_without_refusal, measure_growth(model) / 3);
+}
+
 TEST_F(PolicerModelTest, LaterLossDoesNotHideTruncatedKeyframe) {
   bool is_measured = false;
   const auto send_packets = [&](int count, estimation::PacketStatus status) {

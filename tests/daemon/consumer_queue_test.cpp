@@ -120,6 +120,18 @@ TEST(StallDetectionTest, LearnsIntervalFromSparseDatagramsThatWaitBriefly) {
   EXPECT_EQ(estimator.get_timeout(), kMinStallTimeout);
 }
 
+TEST(StallDetectionTest, ReadThatSeveralWorkersSeeCountsOnce) {
+  const auto backlog = std::make_shared<ConsumerBacklog>();
+  std::vector<ConsumerQueue> queues(16, ConsumerQueue{kStart, {}, backlog});
+  for (ConsumerQueue& queue : queues) {
+    queue.handle_send({1, 1});
+  }
+  for (ConsumerQueue& queue : queues) {
+    queue.handle_sample(kStart + 2ms, {});
+  }
+  EXPECT_EQ(queues.back().get_stall_timeout(), kInitialStallTimeout);
+}
+
 TEST(StallDetectionTest, AllowsTwiceTheTimeoutForReadingBurst) {
   ConsumerQueue queue{kStart, {}};
   const SocketSample sample{.queue_size = 50'000};

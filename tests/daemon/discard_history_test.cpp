@@ -1,6 +1,7 @@
 #include "daemon/channels/discard_history.h"
 
 #include "daemon/support.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -45,6 +46,23 @@ TEST_F(DiscardHistoryTest, PacketInFlightBeforeSendDoesNotHideDiscard) {
   add_idle_readings(11);
   EXPECT_FALSE(proves_arrival(send_time));
   EXPECT_GT(history.get_decided_time(), send_time);
+}
+
+TEST_F(DiscardHistoryTest, PacketInFlightDuringTwoIdleReadingsDoesNotHideDiscard) {
+  const TimePoint send_time = add_idle_readings(11);
+  add_idle_readings(11);
+  expect_known_issue("A firewall's rare discard can go unnoticed", !proves_arrival(send_time),
+                     "the readings exclude a discard");
+}
+
+/// Of the 4,000 readings per second, each of 15 workers has 66 in the 250 ms that a datagram waits.
+TEST_F(DiscardHistoryTest, ArrivalIsProvenIfEveryReadingHasPacketsInFlight) {
+  const TimePoint send_time = now;
+  for (int count = 0; count < 22; ++count) {
+    add_busy_readings({12, 11, 13});
+  }
+  expect_known_issue("Some read datagrams of a UDP channel stay unknown", proves_arrival(send_time),
+                     "the readings do not exclude a discard");
 }
 
 TEST_F(DiscardHistoryTest, ReadingThatIsTooLowDoesNotHideDiscard) {

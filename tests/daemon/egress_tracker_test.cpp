@@ -144,9 +144,10 @@ class EgressTrackerTest : public testing::TestWithParam<InspectorOpener>,
   }
 
   /// Returns the index of a new worker whose inspector has `controls`.
-  std::size_t add_controlled_worker() {
+  std::size_t add_controlled_worker(
+      std::shared_ptr<BacklogRegistry> backlogs = std::make_shared<BacklogRegistry>()) {
     trackers.emplace_back(std::make_unique<FilteringInspector>(GetParam()().value(), controls),
-                          InputCounterReader::open().value(), std::make_shared<BacklogRegistry>());
+                          InputCounterReader::open().value(), std::move(backlogs));
     return trackers.size() - 1;
   }
 
@@ -392,14 +393,22 @@ TEST_P(EgressTrackerTest, HungMemberDoesNotStopDatagramsForOthers) {
   ASSERT_GT(healthy_flow_count, 0U);
 
   // Without udp_diag, the trials of all flows can take several rounds.
+  const bool has_udp_diag = GetParam() == open_socket_inspector && open_sock_diag_inspector();
   std::size_t complete_round_count = 0;
   for (int round = 0; round < 200 && complete_round_count < 10; ++round) {
+    const TimePoint start_time = io::read_host_time();
     for (Robot& robot : robots) {
       write_datagram(robot);
     }
     const std::size_t count = application.receive(storage).size();
     read_count += count;
     complete_round_count += count >= healthy_flow_count ? 1 : 0;
+    if (has_udp_diag) {
+      // A pause of the process within a round is a stall of the healthy member.
+      const bool has_paused = io::read_host_time() > start_time + kMinStallTimeout / 2;
+      EXPECT_GE(count, has_paused ? 1 : healthy_flow_count) << "round " << round;
+      EXPECT_LE(count, healthy_flow_count) << "round " << round;
+    }
     std::this_thread::sleep_for(50ms);
     run_trackers();
   }
@@ -409,6 +418,43 @@ TEST_P(EgressTrackerTest, HungMemberDoesNotStopDatagramsForOthers) {
   EXPECT_LE(delivered_count, read_count);
   EXPECT_LE(hung.receive(storage).size() + hung.get_receive_drop_count(),
             8 * (robots.size() - healthy_flow_count));
+}
+
+/// No packet leaves. During the second send, an unrelated one gives the counters the values that
+/// they have if a packet in flight is delivered while the firewall discards the datagram.
+TEST_P(EgressTrackerTest, CountersConfirmNothingAfterDiscardedSend) {
+  if (!has_private_network) {
+    GTEST_SKIP() << "other processes may send packets in this network namespace";
+  }
+  io::UdpSocket application = open_member();
+  io::UdpSocket unrelated = io::UdpSocket::open({parse_ip_address("127.0.0.1").value()}).value();
+  write_datagram(add_robot());
+  ASSERT_EQ(count_delivered(application), 1);
+
+  EgressTracker& tracker = trackers.front();
+  ChannelCounters counters;
+  EgressFlow flow = make_egress_flow(*config.forward, *config.forward, counters);
+  flow.is_direct = true;
+  const TimePoint start_time = io::read_host_time();
+  for (const bool is_discard_hidden : {false, true}) {
+    EXPECT_EQ(tracker.check_send(io::read_host_time(), flow, {1, 0}, lifetime), std::nullopt);
+    EgressTracker::prepare_send(io::read_host_time(), flow);
+    const TimePoint send_time = io::read_host_time();
+    if (is_discard_hidden) {
+      unrelated.send_to(unrelated.get_local_address(), to_payload("a"));
+      std::ignore = unrelated.receive(storage);
+    }
+    tracker.handle_send(send_time, flow, {1, 0},
+                        std::array{Delivery{.receipt = {*this, {.sequence = next_sequence++}}}});
+    EgressTracker::finish_send(flow);
+  }
+  const std::size_t delivered_count = count_delivered(application);
+  tracker.remove_flow(flow);
+  if (io::read_host_time() > start_time + 1s) {
+    GTEST_SKIP() << "the process was paused for longer than the result of a check is valid";
+  }
+  EXPECT_EQ(delivered_count, 0);
+  EXPECT_EQ(counters.dropped[static_cast<std::size_t>(ChannelDropReason::unconfirmed)], 1);
 }
 
 TEST_P(EgressTrackerTest, LateReadDuringPauseOfDaemonIsNotDelivered) {
@@ -432,6 +478,36 @@ TEST_P(EgressTrackerTest, WorkersShareIcmpErrors) {
   const TimePoint start_time = io::read_host_time();
   write_datagram(add_robot(0));
   EXPECT_GE(trackers.at(1).get_error_time(*config.forward), start_time);
+}
+
+TEST_P(EgressTrackerTest, IcmpErrorOfOnePortWithholdsDeliveredForOtherPortsOfItsHost) {
+  ChannelCounters counters;
+  const auto make_flow = [&](std::string_view destination) {
+    return EgressFlow{.destination = parse_socket_address(destination).value(),
+                      .counters = &counters,
+                      .trusts_network = true};
+  };
+  TimePoint now = io::read_host_time();
+  const auto send_datagram = [&](std::string_view destination) {
+    EgressFlow flow = make_flow(destination);
+    const SequenceNumber sequence = next_sequence++;
+    trackers[0].handle_send(now, flow, {},
+                            std::array{Delivery{.receipt = {*this, {.sequence = sequence}}}});
+    trackers[0].handle_timeout(now += 100ms);
+    return dispositions.at(sequence);
+  };
+  EgressFlow failed_flow = make_flow("192.0.2.1:6001");
+  trackers[1].handle_icmp_error(now, failed_flow);
+  EXPECT_EQ(send_datagram("192.0.2.1:6002"), Disposition::unobserved);
+  EXPECT_EQ(send_datagram("192.0.2.2:6002"), Disposition::delivered);
+  now += kIcmpErrorValidity;
+  EXPECT_EQ(send_datagram("192.0.2.1:6002"), Disposition::delivered);
+
+  // Errors over the loopback device have no rate limit, so they hide none of a published port.
+  failed_flow = make_flow("127.0.0.1:6001");
+  failed_flow.is_direct = true;
+  trackers[1].handle_icmp_error(now, failed_flow);
+  EXPECT_EQ(send_datagram("127.0.0.1:6002"), Disposition::delivered);
 }
 
 TEST_P(EgressTrackerTest, ApplicationThatPollsIsReadyForEveryWorkerUntilItStops) {
@@ -531,6 +607,28 @@ TEST_P(SharedBufferTest, LookupsDoNotGrowWithRateOfSends) {
     EgressTracker::finish_send(flow);
   }
   EXPECT_LT(controls->lookup_count, 1000);
+}
+
+TEST_P(SharedBufferTest, BusyWorkersOmitLookupsAndPostponeSamples) {
+  const io::UdpSocket application = open_member();
+  const auto backlogs = std::make_shared<BacklogRegistry>();
+  const std::array worker_indexes{add_controlled_worker(backlogs), add_controlled_worker(backlogs)};
+  ChannelCounters counters;
+  std::map<std::size_t, EgressFlow> flows;
+  for (const std::size_t index : worker_indexes) {
+    flows[index] = make_egress_flow(*config.forward, *config.forward, counters);
+    ASSERT_TRUE(trackers.at(index).look_up_socket(io::read_host_time(), flows[index]));
+  }
+  const TimePoint start_time = io::read_host_time() + 1h;
+  backlogs->get_reading_budget()->charge_reading(start_time + 1h);  // Leaves no tokens until then.
+  controls->lookup_count = 0;
+  for (TimePoint now = start_time; now < start_time + 100ms; now += 1ms) {
+    for (auto& [index, flow] : flows) {
+      ASSERT_EQ(trackers.at(index).check_send(now, flow, {}, lifetime), std::nullopt);
+      EgressTracker::finish_send(flow);
+    }
+  }
+  EXPECT_LE(controls->lookup_count, 50 + 10);  // Only one worker samples every 2 ms.
 }
 
 TEST_P(SharedBufferTest, SingleDivertedDatagramOfBurstIsNotDelivered) {
@@ -718,6 +816,168 @@ TEST(ReceiverRegistryTest, OneListingServesAllSockets) {
   EXPECT_EQ(listing_count, 1);
 }
 
+/// Has the members of one group, and returns their sum as a kernel without udp_diag makes
+/// necessary.
+struct GroupInspector final : SocketInspector {
+  std::optional<SocketSample> find_socket(const SocketAddress& /*source*/,
+                                          const SocketAddress& /*destination*/,
+                                          Duration /*max_age*/) override {
+    return SocketSample{.cookie = 3,
+                        .queue_size = members[0].sample.queue_size + members[1].sample.queue_size};
+  }
+  std::optional<std::vector<ListedSocket>> list_sockets(PortRange /*ports*/) override {
+    return members;
+  }
+  [[nodiscard]] Duration get_sample_interval() const override { return 3ms; }
+
+  SocketAddress address = parse_socket_address("127.0.0.1:2000").value();
+  std::vector<ListedSocket> members{{.local = address, .sample = {.cookie = 1}},
+                                    {.local = address, .sample = {.cookie = 2}}};
+};
+
+/// One robot for each of two members, in simulated time.
+class SummedQueueTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kCharge = 2304;
+
+  SummedQueueTest() {
+    for (EgressFlow& flow : flows) {
+      flow = make_egress_flow(group.address, group.address, counters);
+    }
+  }
+
+  /// Returns false if the daemon drops the datagram.
+  bool write_datagram(Duration time, std::size_t index) {
+    EgressFlow& flow = flows.at(index);
+    const SendSize size{1, 1200};
+    if (tracker.check_send(kStart + time, flow, size, kDefaultLifetime)) {
+      return false;
+    }
+    flow.share->add_datagram(size.byte_count);
+    group.members[index].sample.queue_size += kCharge;
+    flow.is_direct = true;
+    tracker.handle_send(kStart + time, flow, size, {});
+    EgressTracker::finish_send(flow);
+    return true;
+  }
+
+  void drain_member(std::size_t index) {
+    const ConsumerQueue queue{kStart, {}};
+    for (std::size_t& size = group.members[index].sample.queue_size; size > 0; size -= kCharge) {
+      flows.at(index).share->remove_datagram(queue, 1200, 1s);
+    }
+  }
+
+  std::unique_ptr<GroupInspector> inspector = std::make_unique<GroupInspector>();
+  GroupInspector& group = *inspector;
+  EgressTracker tracker{std::move(inspector), InputCounterReader::open().value(),
+                        std::make_shared<BacklogRegistry>()};
+  ChannelCounters counters;
+  std::array<EgressFlow, 2> flows;
+};
+
+/// The parameters are the members' read interval, and the offset between their reads.
+class IntervalGroupTest : public SummedQueueTest,
+                          public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(IntervalGroupTest, MembersLoseNothingAfterTwoIntervalsUntilTheyHang) {
+  const std::chrono::milliseconds interval{std::get<0>(GetParam())};
+  const std::array<Duration, 2> offsets{0ms, std::get<1>(GetParam()) * 1ms};
+  int drop_count = 0;
+  int stale_count = 0;
+  for (Duration time{}; time < 12s; time += 10ms) {
+    for (const std::size_t index : {0, 0, 0, 0, 0, 0, 1}) {
+      const bool is_sent = write_datagram(time, index);
+      drop_count += !is_sent && time > 2 * interval + offsets[1] + 20ms && time < 10s ? 1 : 0;
+      stale_count += is_sent && time > 10s + kMaxStallTimeout ? 1 : 0;
+    }
+    for (const std::size_t index : {0, 1}) {
+      if (time % interval == offsets.at(index) && time < 10s) {
+        drain_member(index);
+      }
+    }
+  }
+  EXPECT_EQ(drop_count, 0);
+  EXPECT_EQ(stale_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, IntervalGroupTest,
+                         testing::Combine(testing::Values(250, 500, 1000),
+                                          testing::Values(50, 200)));
+
+TEST_F(SummedQueueTest, RarePausesDoNotProlongStallTimeout) {
+  Duration max_send_time{};
+  for (Duration time{}; time < 20s; time += 10ms) {
+    const Duration pause_time = time % 5s - 4s;
+    for (const std::size_t index : {0, 1}) {
+      if (write_datagram(time, index)) {
+        max_send_time = std::max(max_send_time, pause_time);
+      }
+      if (pause_time < 0s) {
+        drain_member(index);
+      }
+    }
+  }
+  EXPECT_LE(max_send_time, kMinStallTimeout);
+}
+
+/// As with RPS, each datagram of the first flow enters the hung member 10 ms after its send.
+TEST(StalledMemberFilterTest, DelayedArrivalsStopOnlyFlowOfHungMember) {
+  using Route = StalledMemberFilter::Route;
+  GroupInspector inspector;
+  StalledMemberFilter filter{inspector};
+  std::array<EgressFlow, 2> flows;
+  flows[0].source.port = 1000;
+  flows[1].source.port = 1001;
+  std::array<std::size_t, 2> send_counts{};
+  for (TimePoint now = kStart; now < kStart + 10s; now += 10ms) {
+    inspector.members[0].sample.queue_size = 832 * send_counts[0];
+    for (const std::size_t index : {0, 1}) {
+      const Route route = filter.find_route(now, flows.at(index), {1});
+      if (route == Route::on_trial) {
+        filter.finish_trial(now, flows.at(index), 20ms);
+      }
+      send_counts.at(index) += route == Route::on_trial || route == Route::avoids_members ? 1 : 0;
+    }
+  }
+  EXPECT_LE(send_counts[0], 10);
+  EXPECT_GE(send_counts[1], 950);
+}
+
+TEST(StalledMemberFilterTest, ConcurrentTrialsOfTwoWorkersAreRepeatedAtDifferentTimes) {
+  using Route = StalledMemberFilter::Route;
+  GroupInspector inspector;
+  StalledMemberFilter hung_filter{inspector};
+  StalledMemberFilter healthy_filter{inspector};
+  EgressFlow hung_flow{.source = {.port = 1000}};
+  EgressFlow healthy_flow{.source = {.port = 1001}};
+  Route route = Route::unknown;
+  for (TimePoint now = kStart; now < kStart + 3s; now += 10ms) {
+    route = healthy_filter.find_route(now, healthy_flow, {1});
+    if (hung_filter.find_route(now, hung_flow, {1}) == Route::on_trial) {
+      inspector.members[0].sample.queue_size += 832;
+      hung_filter.finish_trial(now, hung_flow, 0s);
+    }
+    if (route == Route::on_trial) {
+      healthy_filter.finish_trial(now, healthy_flow, 0s);
+    }
+  }
+  EXPECT_EQ(route, Route::avoids_members);
+}
+
+TEST(StalledMemberFilterTest, OtherWorkersSendDuringTrialDoesNotStopHealthyFlow) {
+  using Route = StalledMemberFilter::Route;
+  GroupInspector inspector;
+  StalledMemberFilter filter{inspector};
+  EgressFlow flow;
+  ASSERT_EQ(filter.find_route(kStart, flow, {1}), Route::on_trial);
+  inspector.members[0].sample.queue_size += 832;
+  filter.finish_trial(kStart, flow, 0s);
+  expect_known_issue("A hung SO_REUSEPORT member interrupts other robots without udp_diag",
+                     filter.find_route(kStart + 1s, flow, {1}) != Route::reaches_member,
+                     "the healthy flow is still stopped after 1 s");
+}
+
 TEST(ReadingBudgetTest, ReadingsOfOtherWorkersLeaveOnlyUrgentChecks) {
   const auto budget = std::make_shared<ReadingBudget>();
   FirewallMonitor monitor{InputCounterReader::open().value(), budget};
@@ -753,6 +1013,47 @@ TEST(SocketChecksTest, SendWithoutCheckNeedsOneNearIt) {
   EXPECT_EQ(checks.get_entry_time(kStart + 1s, 10ms), kStart + 800ms);
 }
 
+TEST(SocketChecksTest, SingleSuccessAmongFailedChecksProvesNothing) {
+  using Kind = ArrivalEvidence::Kind;
+  SocketChecks checks;
+  for (int index = 0; index < 32; ++index) {
+    checks.add_result(kStart, index % 2 == 0 ? Kind::doubtful : Kind::proven);
+  }
+  EXPECT_FALSE(checks.has_failing_checks(kStart));
+  for (int count = 0; count < 16; ++count) {
+    checks.add_read(kStart);  // Of another socket.
+    checks.add_result(kStart, Kind::doubtful);
+  }
+  checks.add_result(kStart + 1s, Kind::proven);
+  EXPECT_TRUE(checks.has_failing_checks(kStart + 2s));
+  checks.add_growth(kStart + 3s);
+  EXPECT_TRUE(checks.has_failing_checks(kStart + 1s));
+  EXPECT_FALSE(checks.has_failing_checks(kStart + 3s));
+}
+
+TEST(SocketChecksTest, ConsecutiveSuccessesEndEffectOfMissingSend) {
+  using Kind = ArrivalEvidence::Kind;
+  SocketChecks checks;
+  for (const Kind failure : {Kind::missing, Kind::doubtful}) {
+    checks.add_result(kStart, failure);
+    for (int count = 0; count < 7; ++count) {
+      checks.add_result(kStart, Kind::proven);
+    }
+    EXPECT_FALSE(checks.has_recovered(kStart));
+  }
+  checks.add_result(kStart + 1ms, Kind::proven);
+  EXPECT_FALSE(checks.has_recovered(kStart));
+  EXPECT_TRUE(checks.has_recovered(kStart + 1ms));
+
+  for (const Duration time : {500ms, 1400ms, 2500ms}) {
+    checks.add_result(kStart + time, Kind::missing);
+    for (int count = 0; count < 100; ++count) {
+      checks.add_result(kStart + time, Kind::proven);
+    }
+    EXPECT_EQ(checks.has_recovered(kStart + time), time == 2500ms);
+  }
+}
+
 TEST(SocketChecksTest, LastSendsOfStreamAreUnknownIfRuleIsAddedAfterLastCheck) {
   SocketChecks checks;
   checks.add_growth(kStart);
@@ -772,6 +1073,16 @@ TEST(SharedSampleTest, WorkerPostponesSampleOfSocketThatAnotherSamples) {
   EXPECT_FALSE(queue.can_postpone_sample(kStart + 10ms));
 }
 
+TEST(SharedSampleTest, WorkerWaitsForLockOnlyIfItsSampleIsOld) {
+  const auto backlog = std::make_shared<ConsumerBacklog>();
+  const ConsumerQueue queue{kStart, {}, backlog};
+  const std::lock_guard lock{backlog->mutex};
+  const std::jthread worker{[&] {
+    EXPECT_TRUE(queue.can_postpone_sample(kStart + 15ms));
+    EXPECT_FALSE(queue.can_postpone_sample(kStart + 20ms));
+  }};
+}
+
 TEST(ReceiverGroupTest, LookupProvesReadOfMemberWhoseListingsAreAllEqual) {
   ReceiverGroup group;
   const std::array members{ListedSocket{.sample = {.cookie = 1, .queue_size = 832}}};
@@ -782,6 +1093,24 @@ TEST(ReceiverGroupTest, LookupProvesReadOfMemberWhoseListingsAreAllEqual) {
   EXPECT_EQ(group.prove_others_drained(2, {}, kStart), Proof::pending);
   group.handle_empty_queue(kStart + 150ms, kStart + 151ms, 1);
   EXPECT_EQ(group.prove_others_drained(2, {}, kStart), Proof::complete);
+}
+
+TEST(ReceiverGroupTest, RarePausesOfMemberAreNoReadInterval) {
+  ReceiverGroup group;
+  for (Duration time{}; time < 20s; time += 10ms) {
+    const std::size_t queue_size = time % 5s > 4s ? 832 : 0;
+    group.update_members(kStart + time, std::array{ListedSocket{.sample = {1, queue_size}}});
+    ASSERT_EQ(group.get_stall_timeout({}), kMinStallTimeout);
+  }
+}
+
+TEST(ReceiverGroupTest, ListingBeforeDelayedArrivalProvesNothing) {
+  ReceiverGroup group;
+  for (const Duration time : {0ms, 10ms, 20ms, 30ms, 1000ms}) {
+    const std::size_t queue_size = time < 20ms ? 0 : 832;
+    group.update_members(kStart + time, std::array{ListedSocket{.sample = {1, queue_size}}});
+    EXPECT_EQ(group.prove_others_drained(2, {}, kStart + 1ms, 20ms), Proof::pending);
+  }
 }
 
 TEST(ReceiverGroupTest, DropDuringListingAffectsSendDuringIt) {

@@ -5,7 +5,9 @@
 #include <linux/inet_diag.h>
 #include <sys/syscall.h>
 
+#include <atomic>
 #include <cstring>
+#include <fstream>
 #include <map>
 #include <set>
 #include <thread>
@@ -24,7 +26,7 @@ namespace {
 
 using testing::Each;
 
-bool has_udp_diag = true;
+std::atomic<bool> has_udp_diag = true;  ///< The thread of a `BackgroundLister` reads it too.
 
 /// Replaces libmnl's function. The kernel answers a request for a protocol without a sock_diag
 /// handler as it answers one for UDP without udp_diag.
@@ -76,6 +78,32 @@ extern "C" int recvmmsg(int descriptor, mmsghdr* messages, unsigned count, int f
     }
   }
   return result;
+}
+
+std::atomic<int> error_queue_read_count = 0;
+
+/// Replaces the C library's function, to count the reads of error queues.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t recvmsg(int descriptor, msghdr* message, int flags) {
+  error_queue_read_count += (flags & MSG_ERRQUEUE) != 0 ? 1 : 0;
+  return syscall(SYS_recvmsg, descriptor, message, flags);
+}
+
+/// A busy host can defer one probe of a LoopbackProbe, which then distrusts the device for 10 s.
+enum class ProbeTiming : std::uint8_t { natural, prompt, late_once };
+std::atomic<ProbeTiming> probe_timing = ProbeTiming::natural;
+
+/// Replaces the C library's function. Only a probe is received without a buffer.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t recv(int descriptor, void* buffer, size_t size, int flags) {
+  if (buffer == nullptr && probe_timing != ProbeTiming::natural) {
+    if (probe_timing.exchange(ProbeTiming::prompt) == ProbeTiming::late_once) {
+      errno = EAGAIN;
+      return -1;
+    }
+    std::ignore = io::wait_until_readable(descriptor, 1s);
+  }
+  return syscall(SYS_recvfrom, descriptor, buffer, size, flags, nullptr, nullptr);
 }
 
 io::UdpSocket open_application(io::UdpSocketOptions options = {}) {
@@ -162,6 +190,36 @@ class UdpChannelTest : public testing::Test, public PeerSender, public api::Forw
       return texts.size() >= min_count;
     });
     return texts;
+  }
+
+  /// Sends "other" to the application until its socket drops a datagram.
+  void overflow_application() {
+    for (const auto drop_count = application.get_receive_drop_count();
+         application.get_receive_drop_count() == drop_count;) {
+      application.send_to(application.get_local_address(), to_payload("other"));
+    }
+  }
+
+  /// Reports a refused datagram of the channel, and returns the expected notice.
+  std::string report_refusal() {
+    OutcomeReport report{.count = 1, .outcome = Outcome::refused};
+    report.first_token = encode_token({PortKind::udp});
+    ports.handle_event({.detail = report}, "r1");
+    return encode_notice(
+        {.type = RecordType::refused, .count = 1, .payload = to_payload("expired")});
+  }
+
+  /// Ends the connection, and returns the notices that the application reads before the reset.
+  std::vector<std::string> read_notices_until_reset() {
+    const Event reset{.detail = Reset{}};
+    ports.handle_event(reset, "r1");
+    const std::string last = encode_notice(make_header_record(reset).value());
+    std::vector<std::string> notices;
+    while (std::erase(notices, last) == 0 && !HasFailure()) {
+      std::ranges::remove_copy(read_application(1), std::back_inserter(notices),
+                               std::string{"other"});
+    }
+    return notices;
   }
 
   [[nodiscard]] std::uint64_t get_drop_count(ChannelDropReason reason) const {
@@ -317,11 +375,15 @@ class FullSocketTest : public UdpChannelTest, public testing::WithParamInterface
  protected:
   void SetUp() override {
     has_udp_diag = GetParam();
+    probe_timing = ProbeTiming::prompt;
     config.has_header = true;
     application = open_application({.receive_buffer_size = 106'496});
     open_channel();
   }
-  void TearDown() override { has_udp_diag = true; }
+  void TearDown() override {
+    has_udp_diag = true;
+    probe_timing = ProbeTiming::natural;
+  }
 
   /// Reads until each sequence number from `first_sequence` was in a datagram or in a gap notice.
   /// Returns how many were reported twice. The earlier numbers have already been reported once.
@@ -365,7 +427,8 @@ TEST_P(FullSocketTest, EachDatagramIsEitherReadOrInGapNotice) {
 }
 
 TEST_P(FullSocketTest, GapNoticeIsExactAboveRateOfCheckedSends) {
-  for (int burst_index = 0; burst_index < 3; ++burst_index) {
+  // The socket holds 93 datagrams. After 79, a sample shows space, but not for a batch of 16.
+  for (const int single_count : {0, 0, 0, 79}) {
     if (!open_sock_diag_inspector()) {
       std::this_thread::sleep_for(500ms);  // Restores the reserved checks.
     }
@@ -374,10 +437,38 @@ TEST_P(FullSocketTest, GapNoticeIsExactAboveRateOfCheckedSends) {
       read_application(1);
     }
     const SequenceNumber first_sequence = next_sequence;
-    for (int index = 0; index < 200; ++index) {
+    for (int count = 1; count <= 200; ++count) {
+      if (count == single_count) {
+        std::this_thread::sleep_for(2 * kMinSampleInterval);
+      }
       write_channel(std::string(1200, 'x'));
+      if (count <= single_count) {
+        ports.flush();
+      }
     }
-    EXPECT_EQ(count_repeated_reports(first_sequence), 0);
+    EXPECT_EQ(count_repeated_reports(first_sequence), 0) << single_count;
+  }
+}
+
+TEST_P(FullSocketTest, GapNoticeIsExactAfterLateLoopbackPacket) {
+  probe_timing = ProbeTiming::late_once;
+  while (probe_timing == ProbeTiming::late_once && !HasFailure()) {
+    write_channel("read");
+    read_application(1);
+  }
+  const SequenceNumber first_sequence = next_sequence;
+  std::this_thread::sleep_for(500ms);  // Restores the checks.
+  for (int index = 0; index < 200; ++index) {
+    write_channel(std::string(1200, 'x'));
+  }
+  const std::size_t repeated_count = count_repeated_reports(first_sequence);
+  if (open_sock_diag_inspector()) {
+    EXPECT_EQ(repeated_count, 0);
+  } else if (repeated_count == 0) {
+    GTEST_SKIP() << "the process was paused just before the overflow";
+  } else {
+    expect_known_issue("A gap notice can include a datagram that was read", false,
+                       "read datagrams are in a gap notice");
   }
 }
 
@@ -398,6 +489,29 @@ TEST_P(FullSocketTest, GapNoticeIsExactInContinualOverflow) {
     expect_known_issue("A gap notice can include a datagram that was read", false,
                        "read datagrams are in a gap notice");
   }
+}
+
+TEST_P(FullSocketTest, RefusalIsReportedOnceIfAnotherSenderOverflowsSocketBehindNotice) {
+  application.send_to(application.get_local_address(), to_payload("other"));
+  after_send = [&] { overflow_application(); };
+  const std::string expected = report_refusal();
+  EXPECT_THAT(read_notices_until_reset(), ElementsAre(expected));
+}
+
+TEST_P(FullSocketTest, GapNoticeIsSentAgainIfAnotherSenderFillsSocketBeforeIt) {
+  application.send_to(application.get_local_address(), to_payload("other"));
+  before_send = [&] { overflow_application(); };
+  ports.handle_event({.detail = Gap{7, 1}}, "r1");
+  EXPECT_THAT(read_notices_until_reset(),
+              ElementsAre(encode_notice({.type = RecordType::gap, .count = 1, .sequence = 7})));
+}
+
+TEST_P(FullSocketTest, RefusalIsReportedIfAnotherSenderFillsSocketBeforeNotice) {
+  application.send_to(application.get_local_address(), to_payload("other"));
+  before_send = [&] { overflow_application(); };
+  report_refusal();
+  expect_known_issue("A refusal notice can be lost", !read_notices_until_reset().empty(),
+                     "the application got no notice");
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutUdpDiag, FullSocketTest, testing::Bool());
@@ -540,6 +654,54 @@ TEST_F(UdpChannelTest, FrameOfEarlierSendConfirmsNothing) {
   EXPECT_THAT(list_dispositions(), Each(Disposition::unobserved));
 }
 
+TEST_F(UdpChannelTest, ReadDatagramIsDeliveredWhileRepliesFillChannelSocket) {
+  const auto read_limit = [](const char* path) {
+    std::size_t limit = 0;
+    std::ifstream{path} >> limit;
+    return limit;
+  };
+  if (read_limit("/proc/sys/net/core/rmem_default") > read_limit("/proc/sys/net/core/rmem_max")) {
+    GTEST_SKIP() << "net.core.rmem_default exceeds net.core.rmem_max";
+  }
+  const SocketAddress address = open_channel();
+  for (int count = 0; count < 5000; ++count) {
+    application.send_to(address, to_payload("reply"));
+  }
+  write_channel("read");
+  EXPECT_THAT(read_application(1), ElementsAre("read"));
+  EXPECT_THAT(list_dispositions(), ElementsAre(Disposition::delivered));
+}
+
+TEST_F(UdpChannelTest, ReadDatagramIsDeliveredIfRepliesAlsoFillReservedSpace) {
+  const SocketAddress address = open_channel();
+  before_send = [&] {
+    for (int count = 0; count < 5000; ++count) {
+      application.send_to(address, to_payload("reply"));
+    }
+  };
+  write_channel("read");
+  EXPECT_THAT(read_application(1), ElementsAre("read"));
+  const bool is_delivered = list_dispositions().at(0) == Disposition::delivered;
+  if (is_delivered && get_drop_count(ChannelDropReason::receive_overflow) == 0) {
+    GTEST_SKIP() << "net.core.rmem_default has space for all replies";
+  }
+  expect_known_issue("Some read datagrams of a UDP channel stay unknown", is_delivered,
+                     "the copy of the frame was dropped");
+}
+
+/// The readings and lookups of a busy worker have rate limits. The copies of its frames have none.
+TEST_F(UdpChannelTest, ProofNeedsNoSystemCallForEachSend) {
+  open_channel();
+  error_queue_read_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    write_channel("read");
+    read_application(1);
+  }
+  const int call_count = error_queue_read_count;
+  expect_known_issue("UDP channels miss deadlines on a very busy host", call_count < 1000,
+                     fmt::format("1,000 sends read the error queue {} times", call_count));
+}
+
 TEST_F(UdpChannelTest, PacketWithoutReceiveTimestampDoesNotSeemFresh) {
   application.send_to(application.get_local_address(), to_payload("a"));
   ASSERT_TRUE(io::wait_until_readable(application.get_descriptor(), 20s));
@@ -615,15 +777,36 @@ TEST_F(WithoutUdpDiagTest, NoticeThatSmallSocketDropsIsSentAgain) {
   config.has_header = true;
   application = open_application({.receive_buffer_size = 16'000});
   open_channel();
-  before_send = [&] {
-    while (application.get_receive_drop_count() == 0) {
-      application.send_to(application.get_local_address(), to_payload("other"));
-    }
-  };
+  before_send = [&] { overflow_application(); };
   ports.handle_event({.detail = Gap{7, 1}}, "r1");
   ASSERT_THAT(read_application(1), Each("other"));
   EXPECT_THAT(read_application(1),
               ElementsAre(encode_notice({.type = RecordType::gap, .count = 1, .sequence = 7})));
+}
+
+TEST_F(WithoutUdpDiagTest, RefusalNoticeThatFullSocketDropsIsSentAgain) {
+  config.has_header = true;
+  application = open_application({.receive_buffer_size = 1});
+  open_channel();
+  const std::string filler(4000, 'x');  // Fills the socket without a drop.
+  application.send_to(application.get_local_address(), to_payload(filler));
+  std::this_thread::sleep_for(100ms);  // Outdates the inspector's sample.
+  const std::string expected = report_refusal();
+  EXPECT_THAT(read_notices_until_reset(), ElementsAre(HasSubstr("xxx"), expected));
+}
+
+TEST_F(WithoutUdpDiagTest, RefusalNoticeBehindDatagramThatFillsSocketIsSentAgain) {
+  config.has_header = true;
+  application = open_application({.receive_buffer_size = 1});
+  std::vector<io::UdpSocket> others;  // With these, no sample is due between the two sends.
+  while (others.size() < 300) {
+    others.push_back(open_application());
+  }
+  open_channel();
+  write_channel(std::string(4000, 'x'));
+  ports.flush();
+  const std::string expected = report_refusal();
+  EXPECT_THAT(read_notices_until_reset(), ElementsAre(HasSubstr("xxx"), expected));
 }
 
 TEST_F(WithoutUdpDiagTest, StopsDuringStall) {

@@ -80,7 +80,7 @@ class Modem(Host):
             "echo 1 > /proc/sys/net/ipv6/conf/all/forwarding",
             f"ip link add name wan up type veth peer name carrier{index} "
             f"netns {gateway.holder.pid}",
-            f"ip address add 2001:db8:c{index}::2/64 dev wan",
+            f"ip address add 2001:db8:c{index}::2/64 nodad dev wan",
             f"ip route add default via 2001:db8:c{index}::1",
             "nft 'add table inet modem; add chain inet modem translation "
             "{ type nat hook postrouting priority 100; oifname wan masquerade random; }; "
@@ -90,7 +90,7 @@ class Modem(Host):
         gateway.run_script(
             f"ip link set carrier{index} up",
             f"ip address add 100.64.{index}.1/24 dev carrier{index}",
-            f"ip address add 2001:db8:c{index}::1/64 dev carrier{index}",
+            f"ip address add 2001:db8:c{index}::1/64 nodad dev carrier{index}",
         )
 
     def set_public_address(self, host_number):
@@ -111,7 +111,7 @@ class Modem(Host):
             f"ip link add name lan up type veth peer name {self.device} "
             f"netns {self.robot.holder.pid}",
             "ip address add 192.168.8.1/24 dev lan",
-            "ip address add fd00:8::1/64 dev lan",
+            "ip address add fd00:8::1/64 nodad dev lan",
         )
         self.robot.run_script(
             f"ip link set {self.device} up", f"ip address add {address} dev {self.device}"

@@ -95,6 +95,18 @@ def test_clients_cannot_take_the_descriptors_of_robots(fleet, clients):
     assert "Too many open files" not in gateway.read_log()
 
 
+def test_new_robot_gets_the_descriptors_of_a_removed_one(fleet):
+    keys = [fleet.authorize_robot("r0"), *(fleet.create_key(f"r{index}") for index in (1, 2, 3))]
+    server = fleet.open_application()
+    arguments = ["--workers=1", *(f"--channel=id={n},forward={server.address}" for n in range(100))]
+    gateway = fleet.start_gateway(*arguments, prefix=["prlimit", "--nofile=300"])
+    for key in keys:
+        fleet.robots_path.write_text(f"{key.name} {key.public_key}\n")
+        fleet.start_robot(key, [gateway])
+    assert gateway.get_status()
+    assert "Too many open files" not in gateway.read_log()
+
+
 def test_refusal_without_a_connection_has_epoch_zero(link, clients):
     server = clients.attach_client(link.gateway, reply_timeout=0)
     wait_for_connections(clients, server, 1)

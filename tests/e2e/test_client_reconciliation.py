@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import resource
 import signal
 import time
 from collections.abc import Iterator
@@ -193,6 +194,20 @@ def test_commands_are_resolved_after_their_gateway_has_crashed(stream: Stream) -
     stream.stop_daemons()
 
     check_results(stream.list_results("alice", "up"), has_crashed=True)
+
+
+def test_commands_have_rows_after_write_errors_of_the_operator(stream: Stream) -> None:
+    stream.start_operator()
+    stream.attach_clients("alice", "r1")
+    stream.send_datagrams()
+    for size_limit in (0, resource.RLIM_INFINITY):
+        resource.prlimit(stream.daemons["alice"].popen.pid, resource.RLIMIT_FSIZE,
+                         (size_limit, resource.RLIM_INFINITY))
+        stream.send_datagrams()
+        stream.send_datagrams()
+    stream.stop_daemons()
+
+    check_results(stream.list_results("alice", "up"))
 
 
 def test_commands_of_two_takeovers_have_different_rows(stream: Stream) -> None:

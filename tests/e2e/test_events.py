@@ -197,3 +197,17 @@ def test_refusals_of_a_lease_are_listed_and_counted(fleet: Fleet) -> None:
                if (event["event"], event["subject"]) == ("refused", "not_lease_holder")) == 5
     result = fleet.run_command("reconcile", gateway.state_directory)
     assert json.loads(result.stdout)["summary"]["refused"] >= 5
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL], ids=["stop", "crash"])
+def test_crash_before_the_first_commit_is_listed(fleet: Fleet, stop_signal: signal.Signals) -> None:
+    key = fleet.authorize_robot("r1")
+    gateway = fleet.start_gateway()
+    gateway.stop(stop_signal)
+    gateway.start()
+    robot = fleet.start_robot(key, [gateway])
+    gateway.wait_for_log("r1: connected")
+    assert (robot.stop(), gateway.stop()) == (0, 0)
+    kinds = [item["event"] for item in list_events(fleet, gateway.state_directory, "--all-robots")]
+    assert "connected" in kinds
+    assert kinds.count("crash") == (stop_signal == signal.SIGKILL)

@@ -117,6 +117,48 @@ def test_frame_from_before_a_pause_is_not_passed_on(link, pipelines, paused_end)
     assert stale_checksums.isdisjoint(frame.checksum for frame in receiver.frames[frame_count:])
 
 
+def test_delay_before_a_selector_does_not_hide_a_pause(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(
+        link.robot, "lifetime=500",
+        "jpegenc ! queue name=delay max-size-time=0 min-threshold-buffers=30 ! input-selector")
+    encoded_frames = Recording(sender.get_element("delay"))
+    receiver.wait_for_frames(20)
+
+    change_state(sender, Gst.State.PAUSED)
+    time.sleep(0.4)
+    stale_checksums = {frame.checksum for frame in list(encoded_frames)}
+    time.sleep(1.6)
+    frame_count = len(receiver.frames)
+    change_state(sender, Gst.State.PLAYING)
+    receiver.wait_for_frames()
+
+    assert stale_checksums.isdisjoint(frame.checksum for frame in receiver.frames[frame_count:])
+
+
+def test_lagging_frames_from_after_a_pause_are_sent(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(
+        link.robot, "lifetime=500",
+        camera=f"appsrc name=camera is-live=true format=time caps={RAW_CAPS}")
+    camera, start_time = sender.get_element("camera"), time.monotonic_ns()
+
+    def push_frame():
+        buffer = Gst.Buffer.new_wrapped(bytes(160 * 180))
+        buffer.pts = (time.monotonic_ns() - start_time) // 10
+        camera.emit("push-buffer", buffer)
+        time.sleep(0.03)
+        return len(receiver.frames)
+
+    wait_until(lambda: push_frame() and
+               sender.get_element("end").get_property("pipeline-delay") > 4000, "a lag of 4 s")
+    change_state(sender, Gst.State.PAUSED)
+    time.sleep(1)
+    change_state(sender, Gst.State.PLAYING)
+    frame_count = len(receiver.frames)
+    wait_until(lambda: push_frame() >= frame_count + 20, "frames after the pause")
+
+
 def test_source_without_robot_fails_when_its_gateway_starts(link, pipelines):
     link.gateway.stop(signal.SIGKILL)
     receiver = pipelines.start_receiver(link.gateway, "")
@@ -205,6 +247,75 @@ def test_long_pipeline_delay_within_the_lifetime_is_reported(link, pipelines):
 
     receiver.wait_for_frames()
     assert receiver.get_element("source").get_property("pipeline-delay") > 500
+
+
+def test_delay_of_live_frames_ahead_of_the_clock_is_reported(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(
+        link.robot, "lifetime=2000", f"{ENCODER} ! queue name=queue max-size-time=0",
+        f"appsrc name=camera is-live=true format=time caps={RAW_CAPS}")
+    sender.get_element("queue").set_property("min-threshold-buffers", 10)
+    start_time = time.monotonic_ns()
+
+    def push_frame():
+        buffer = Gst.Buffer.new_wrapped(bytes(160 * 180))
+        buffer.pts = 600 * Gst.SECOND + time.monotonic_ns() - start_time
+        sender.get_element("camera").emit("push-buffer", buffer)
+        time.sleep(0.04)
+        return receiver.get_element("source").get_property("pipeline-delay")
+
+    wait_until(lambda: 300 < push_frame() < 2000, "the delay of the queue")
+
+
+def test_frames_with_new_timestamps_do_not_get_the_lead_of_their_source(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(
+        link.robot, camera=f"appsrc name=camera is-live=true format=time caps={RAW_CAPS} "
+        f"! imagefreeze is-live=true allow-replace=true ! {RAW_CAPS}")
+
+    def push_frame():
+        buffer = Gst.Buffer.new_wrapped(bytes(160 * 180))
+        buffer.pts = 600 * Gst.SECOND
+        sender.get_element("camera").emit("push-buffer", buffer)
+        time.sleep(0.04)
+        return len(receiver.frames)
+
+    wait_until(lambda: push_frame() >= 30, "30 frames")
+
+
+def test_recording_that_the_pipeline_paces_is_not_stale(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    pipelines.start_sender(
+        link.robot, encoder=f"{ENCODER} ! queue max-size-time=2000000000 ! identity sync=true",
+        camera=f"videotestsrc ! {RAW_CAPS}")
+    receiver.wait_for_frames(60)
+
+
+def test_recording_does_not_wait_for_the_latency_of_a_live_branch(link, pipelines):
+    receiver = pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(link.robot, camera=f"videotestsrc ! {RAW_CAPS}")
+    receiver.wait_for_frames()
+    sender.pipeline.set_latency(600 * Gst.SECOND)
+    receiver.wait_for_frames(45)
+
+
+def test_sink_controls_the_encoder_that_a_selector_switched_to(link, pipelines):
+    other_encoder = ENCODER.replace("name=encoder", "name=other_encoder")
+    sender = pipelines.start_pipeline(
+        f"input-selector name=selector ! mpdgramsink name=end socket={link.robot.state_directory} "
+        f"{CAMERA} ! {other_encoder} ! selector.sink_0 {CAMERA} ! {ENCODER} ! selector.sink_1")
+    selector = sender.get_element("selector")
+    for pad_name in "sink_0", "sink_1":
+        selector.set_property("active-pad", selector.get_static_pad(pad_name))
+        sender.wait_for_frames()
+    link.robot.stop(signal.SIGKILL)
+    wait_until(lambda: sender.get_encoder_property() == 100, "the minimum")
+    selector.set_property("active-pad", selector.get_static_pad("sink_0"))
+    wait_until(lambda: sender.get_element("other_encoder").get_property("bitrate") == 100,
+               "the minimum at the other encoder")
+
+    sender.close()
+    assert sender.get_encoder_property() == 1000
 
 
 def test_frames_that_waited_a_second_in_the_pipeline_are_dropped(link, pipelines):

@@ -314,6 +314,41 @@ def test_client_may_open_before_its_daemon(link, clients, tmp_path):
     early.client.check_attachment()
 
 
+def test_client_that_attaches_again_gets_a_gap_for_what_it_missed(link, clients):
+    receiver, sender = clients.attach_client(link.robot, [7]), clients.attach_client(link.gateway)
+    link.robot.stop(signal.SIGKILL)
+    clients.wait_until(lambda: receiver.get_events(mpdgram.Reset), "a Reset arrives")
+    clients.members.remove(receiver)  # It attaches only in `process`.
+    link.robot.start()
+    witness = clients.attach_client(link.robot, [7], allows_absent_daemon=True)
+    clients.send_until_received(sender, [witness], b"missed", channel=7, peer=0)
+    newcomer = clients.attach_client(link.robot, [7])
+
+    clients.members.append(receiver)
+    sequence = witness.datagrams[0].sequence
+    clients.wait_until(lambda: sequence in receiver.get_gap_sequences(), "a Gap arrives")
+    assert sequence not in newcomer.get_gap_sequences()
+
+
+def test_client_may_open_while_its_daemon_is_paused(link, clients):
+    receiver = clients.attach_client(link.gateway, [7])
+    with link.robot.pause():
+        early = clients.attach_client(link.robot, allows_absent_daemon=True)
+        with pytest.raises(mpdgram.Error, match="may be paused"):
+            early.client.check_attachment()
+        assert get_refusal_reason(early.client.send, b"early") == Reason.NOT_CONNECTED
+    clients.send_until_received(early, [receiver], b"attached", channel=7)
+
+
+def test_writable_follows_would_block_while_the_daemon_is_paused(link, clients):
+    sender = clients.attach_client(link.robot, reply_timeout=0)
+    with link.robot.pause():
+        with pytest.raises(mpdgram.WouldBlockError):
+            while True:
+                sender.client.send(bytes(1200))
+        clients.wait_until(lambda: sender.get_events(mpdgram.Writable), "a Writable arrives")
+
+
 def test_largest_message_reaches_the_operator(fleet, clients):
     operator_key, link = fleet.authorize_operator("alice"), fleet.start_link()
     daemon = fleet.start_operator(operator_key, "r1", link.gateways, "--timeout-s=30")

@@ -186,6 +186,18 @@ def test_operator_follows_added_gateway_and_its_new_key(fleet, link, operator_ke
     send_until_received(console, address, link.client, b"after a restart")
 
 
+def test_operator_waits_for_unconfirmed_list_beyond_its_timeout(fleet, link, operator_key):
+    first, second = link.gateways
+    write_list(fleet, 2, first.contact, second.contact)
+    wait_for_list(second, version=2)
+    # With 21 witnesses, of which one answers, the list applies after 6.5 s. The timeout is 5 s.
+    silent_gateways = [f"--gateway={make_unused_entry(fleet, f'old{n}')}" for n in range(20)]
+    operator = fleet.start_operator(operator_key, "r1", [second], *silent_gateways,
+                                    f"--channel=id=1,listen={fleet.allocate_address()}")
+    operator.wait_for_log("which no second gateway has confirmed")
+    operator.wait_for_log("holding the lease")
+
+
 def test_operator_keeps_the_gateways_of_two_fleets_apart(fleet, operator_key):
     key = fleet.authorize_robot("r1")
     gateways = []

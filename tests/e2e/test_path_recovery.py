@@ -141,7 +141,7 @@ def test_first_start_accepts_answer_after_next_lookup_has_begun(network, deploym
 
 def test_first_start_asks_link_local_name_server(network, deployment, start_name_server, tmp_path):
     network.attach_modems()
-    network.modems[1].run_script("ip address add fe80::53/64 dev lan")
+    network.modems[1].run_script("ip address add fe80::53/64 nodad dev lan")
     start_name_server(network.modems[1], "fe80::53%lan", GATEWAY_IPV4)
     network.robot.set_name_servers(tmp_path / "stub.conf", "127.0.0.53")
     network.robot.run_script(

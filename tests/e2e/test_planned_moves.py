@@ -10,11 +10,14 @@ from collections.abc import Iterator
 import pytest
 
 from daemons import Daemon, Fleet, Link, UdpApplication
+from local_clients import ClientGroup, mpdgram
 from takeover import Takeover, send_command
 
 DEFAULT_LIFETIME_MS = 150
 # The numbers that expire if a daemon stalls for 350 ms.
 MAX_STALL_LOSS_COUNT = 50
+STALLED_CHANNEL = 9
+READ_CHANNEL = 10
 
 
 @contextlib.contextmanager
@@ -111,3 +114,37 @@ def test_robot_leaves_gateway_that_only_its_operator_has_lost(
 
     send_command(operator, link, b"after")
     assert link.gateway is link.gateways[direct_index]
+
+
+def test_stopped_client_of_operator_keeps_outcomes_of_other_channels(fleet: Fleet) -> None:
+    takeover = Takeover(fleet, 2)
+    operator = takeover.start_operator("alice")
+    operator.wait_for_log("holding the lease")
+    with contextlib.closing(ClientGroup()) as clients:
+        sender = clients.attach_client(takeover.link.robot)
+        stalled = clients.attach_client(operator, [STALLED_CHANNEL])
+        reader = clients.attach_client(operator, [READ_CHANNEL])
+        clients.send_until_received(sender, [stalled], b"first", channel=STALLED_CHANNEL)
+        clients.send_until_received(sender, [reader], b"first", channel=READ_CHANNEL)
+        stalled.is_receiving = False
+
+        def send_unread_datagram() -> bool:
+            with contextlib.suppress(mpdgram.RefusedError):
+                sender.client.send(b"unread", channel=STALLED_CHANNEL, lifetime=2)
+                return True
+            return False
+
+        def is_delivered_across_move(token: int) -> bool:
+            clients.wait_until(send_unread_datagram, "the unread datagram is accepted")
+            clients.send_until_received(sender, [reader], b"%d" % token, channel=READ_CHANNEL,
+                                        token=token)
+            gateway = takeover.link.gateway
+            gateway.stop()
+            start_again(gateway)
+            outcomes = clients.wait_until(
+                lambda: [report.outcome for report in sender.get_events(mpdgram.OutcomeReport)
+                         if report.first_token == token], "the outcome of the read datagram")
+            return set(outcomes) == {mpdgram.Outcome.DELIVERED}
+
+        # A pause of a daemon or of its disk can make the outcome of one move unknown.
+        assert any(map(is_delivered_across_move, [1000, 2000, 3000]))

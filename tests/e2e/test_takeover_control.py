@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from daemons import Fleet
 from local_clients import ClientGroup, mpdgram
 from takeover import Takeover, send_command
 
@@ -89,6 +90,40 @@ def test_robot_learns_which_channels_anyone_reads(fleet, clients):
     wait_for_readers({1, STOP_CHANNEL})
 
 
+def test_driven_robot_learns_of_two_readers_that_attach_together(fleet: Fleet,
+                                                                 clients: ClientGroup) -> None:
+    takeover = Takeover(fleet, 1)
+    camera = clients.attach_client(takeover.link.robot)
+    backend = clients.attach_client(takeover.link.gateway)
+    clients.attach_client(takeover.start_operator("alice"), [CAMERA_CHANNEL])
+    clients.wait_until(lambda: backend.get_events(mpdgram.LeaseChange), "a lease")
+    clients.wait_until(lambda: any(CAMERA_CHANNEL in report.channels
+                                   for report in camera.get_events(mpdgram.ReadChannels)),
+                       "the operator reads the camera")
+
+    for _ in range(5):
+        report_count = len(camera.get_events(mpdgram.ReadChannels))
+        for _ in range(2):
+            clients.attach_client(takeover.link.gateway, [CAMERA_CHANNEL])
+        clients.wait_until(lambda: len(camera.get_events(mpdgram.ReadChannels)) > report_count,
+                           "the new readers are announced")
+
+
+def test_driven_robot_learns_of_reader_beside_clients_of_all_channels(fleet: Fleet,
+                                                                      clients: ClientGroup) -> None:
+    takeover = Takeover(fleet, 1)
+    camera = clients.attach_client(takeover.link.robot)
+    logger = clients.attach_client(takeover.link.gateway, range(256))
+    clients.attach_client(takeover.start_operator("alice"), range(256))
+    clients.wait_until(lambda: logger.get_events(mpdgram.LeaseChange), "a lease")
+
+    for _ in range(3):
+        report_count = len(camera.get_events(mpdgram.ReadChannels))
+        clients.attach_client(takeover.link.gateway, [CAMERA_CHANNEL])
+        clients.wait_until(lambda: len(camera.get_events(mpdgram.ReadChannels)) > report_count,
+                           "the new reader is announced")
+
+
 def test_planned_move_is_marked_for_holder_and_waiting_operator(fleet, clients):
     takeover = Takeover(fleet, 2)
     operators = []
@@ -119,3 +154,28 @@ def test_documented_handler_stops_motors_only_for_failure(fleet, clients, signal
     for event in clients.wait_until(lambda: robot.get_events(mpdgram.Reset), "a reset"):
         exec(handler, {"mpdgram": mpdgram, "event": event, "stop_motors": lambda: stops.append(1)})
     assert bool(stops) == is_stopped
+
+
+def test_oversized_batch_evicts_no_sequence_number(fleet: Fleet, clients: ClientGroup) -> None:
+    takeover = Takeover(fleet, 1)
+    alice = takeover.start_operator("alice")
+    console = clients.attach_client(alice)
+    robot = clients.attach_client(takeover.link.robot, [STOP_CHANNEL])
+    clients.send_until_received(console, [robot], b"ready", channel=STOP_CHANNEL)
+
+    def send_unread_command() -> bool:
+        with contextlib.suppress(mpdgram.RefusedError):
+            console.client.send(b"unread", channel=STOP_CHANNEL, lifetime=2, token=1000)
+            return True
+        return False
+
+    robot.is_receiving = False
+    clients.wait_until(send_unread_command, "the command is accepted")
+    with pytest.raises(mpdgram.RefusedError):
+        console.client.send_batch([b"x"] * 40_000, channel=STOP_CHANNEL)
+    alice.stop(signal.SIGKILL)
+
+    report, = clients.wait_until(
+        lambda: [report for report in console.get_events(mpdgram.OutcomeReport)
+                 if report.first_token == 1000], "the command's outcome")
+    assert report.outcome == mpdgram.Outcome.REFUSED or report.first_sequence is not None

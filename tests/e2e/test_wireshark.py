@@ -25,6 +25,12 @@ def collect_values(packets, field):
     return [value for packet in packets for value in packet[field]]
 
 
+def collect_expert_messages(packets: list[dict[str, list[str]]]) -> list[str]:
+    """Omits the UDP dissector's remark on an ephemeral port that traceroute also uses."""
+    return [message for message in collect_values(packets, "_ws.expert.message")
+            if not message.startswith("Possible traceroute")]
+
+
 def write_capture(path, option_texts):
     """Writes a pcap file with one DCCP-Ack for each string of hexadecimal options."""
     content = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101)
@@ -79,7 +85,7 @@ def test_tshark_dccp_dissector_accepts_capture(capture, tmp_path):
     packets = read_capture(path, script_path, fields)
 
     assert b"confidential" not in path.read_bytes()
-    assert collect_values(packets, "_ws.expert.message") == []
+    assert collect_expert_messages(packets) == []
     types = collect_values(packets, "dccp.type")
     assert len(types) == len(packets)
     assert set(types) == {REQUEST, RESPONSE, DATA, ACK, CLOSE, RESET, SYNC, SYNC_ACK}
@@ -105,7 +111,7 @@ def test_lua_dissector_decodes_capture(capture, dissector_path):
     fields = [f"mpdgram.{name}" for name in names + present_names]
     packets = read_capture(path, dissector_path, ["udp.dstport", "_ws.expert.message", *fields])
 
-    assert collect_values(packets, "_ws.expert.message") == []
+    assert collect_expert_messages(packets) == []
     assert [name for name in present_names if not collect_values(packets, f"mpdgram.{name}")] == []
     assert set(collect_values(packets, "mpdgram.path.name")) == {"lte-a", "lte-b"}
     assert set(collect_values(packets, "mpdgram.path.priority")) == {"5"}

@@ -373,6 +373,46 @@ TEST_F(SoleRobotTest, StaysIfAllApplicationsStopAndStartTogether) {
   }
 }
 
+/// 12 robots at one gateway, and a second gateway that has just started.
+class NewGatewayTest : public testing::Test {
+ public:
+  void SetUp() override {
+    fleet.filter = [](const TestPacket& packet) { return packet.get_gateway_index() == 0; };
+    fleet.start_all(20s);
+    fleet.start_traffic(20ms);
+    fleet.run_for(20s);
+    fleet.filter = nullptr;
+  }
+
+  /// Reports `readiness` at the new gateway for `duration`. Returns the moves to it so far.
+  std::ptrdiff_t run_with_readiness(Duration duration, const ChannelReadiness& readiness) {
+    constexpr Duration kInterval = gateway::ServiceMonitor::kReadinessInterval;
+    for (Duration time{}; time < duration; time += kInterval) {
+      fleet.gateways[1].get_core().set_readiness(fleet.get_time(), readiness);
+      fleet.run_for(kInterval);
+    }
+    return std::ssize(fleet.gateways[1].find_events<Connected>());
+  }
+
+  TestFleet fleet{{.robot_count = 12, .gateway_count = 2}};
+};
+
+TEST_F(NewGatewayTest, TakesRobotsForBalanceOnlyOnceItsApplicationIsReady) {
+  fleet.gateways[1].unread_channels = {0};
+  EXPECT_EQ(run_with_readiness(50s, {}), 0);
+  fleet.gateways[1].unread_channels.clear();
+  EXPECT_GE(run_with_readiness(9s, {ChannelSet{}.set(0), ChannelSet{}.set(0)}), 1);
+}
+
+TEST_F(NewGatewayTest, TakesOnlyTrialsIfItsApplicationNeverStarts) {
+  fleet.gateways[1].unread_channels = {0};
+  EXPECT_LE(run_with_readiness(74s, {}), 1);
+}
+
+TEST_F(NewGatewayTest, IsBalancedIfItsApplicationsReadSingleRobots) {
+  EXPECT_GE(run_with_readiness(90s, {}), 4);
+}
+
 TEST(SparseSenderTest, RobotStaysIfApplicationOfSparseSendersGatewayStopsToo) {
   TestFleet fleet{{.robot_count = 2, .gateway_count = 2}};
   fleet.filter = [](const TestPacket& packet) {

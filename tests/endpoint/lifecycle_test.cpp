@@ -206,6 +206,22 @@ TEST(LifecycleTest, OrderlyCloseCollectsOutcomesAndKeepsTotals) {
   EXPECT_EQ(robot.log_batches.back().batch_id, robot.log_batches.size());
 }
 
+TEST(LifecycleTest, OrderlyCloseCollectsOutcomeOfLongLifetime) {
+  TestFleet fleet;
+  fleet.start_all();
+  TestRobot& robot = fleet.robots[0];
+  fleet.gateways[0].is_reading = false;
+  ASSERT_TRUE(robot.get_core().send_batch(fleet.get_time(), kBatch, {.lifetime = kMaxLifetime}));
+  robot.core->close(fleet.get_time());
+  fleet.flush_node(robot);
+  fleet.run_for(1900ms);
+  fleet.gateways[0].is_reading = true;
+  fleet.flush_node(fleet.gateways[0]);
+  fleet.run_for(1s);
+  EXPECT_TRUE(robot.core->is_closed());
+  EXPECT_EQ(robot.core->get_statistics(fleet.get_time()).datagrams.acknowledged, 2U);
+}
+
 TEST(LifecycleTest, AbortYieldsLastLogBatchAtOnce) {
   TestFleet fleet;
   fleet.start_all();

@@ -59,6 +59,115 @@ class SettlementTest : public testing::Test {
   std::vector<DeliveryId> ids;
 };
 
+/// Offers one datagram on each of the channels 1 and 9 every 20 ms, and drains the robot's gateway
+/// after 3 s. `send` must be callable with the SendOptions.
+void run_drain_with_two_channels(TestFleet& fleet, Duration channel_9_lifetime, const auto& send) {
+  for (int step = 0; step < 300; ++step) {
+    if (step == 150) {
+      TestGateway& gateway = fleet.gateways[fleet.robots[0].get_gateway_index()];
+      gateway.core->close(fleet.get_time());
+      fleet.flush_node(gateway);
+    }
+    send(SendOptions{.channel = 1});
+    send(SendOptions{.channel = 9, .lifetime = channel_9_lifetime});
+    fleet.run_for(20ms);
+  }
+  ASSERT_EQ(fleet.robots[0].find_events<Connected>().size(), 2U);
+}
+
+TEST(StalledChannelTest, PlannedMoveHoldsOnlyThatChannel) {
+  TestFleet fleet{{.gateway_count = 2, .path_delays = {15ms}}};
+  fleet.start_all();
+  TestRobot& robot = fleet.robots[0];
+  fleet.gateways[robot.get_gateway_index()].stalled_channels = {9};
+  std::map<ChannelId, std::vector<TimePoint>> delivery_times;
+  fleet.delivery_observer = [&](TestNode& /*node*/, const Datagram& datagram) {
+    delivery_times[datagram.channel].push_back(fleet.get_time());
+  };
+  run_drain_with_two_channels(fleet, 500ms, [&](const SendOptions& options) {
+    EXPECT_TRUE(robot.get_core().send_batch(fleet.get_time(), std::array<Payload, 1>{}, options) ||
+                options.channel == 9);
+    fleet.flush_node(robot);
+  });
+  const std::vector<TimePoint>& times = delivery_times[1];
+  ASSERT_EQ(times.size(), 300U);
+  for (std::size_t index = 1; index < times.size(); ++index) {
+    EXPECT_LT(times[index] - times[index - 1], 60ms);
+  }
+  // The stalled application could still read its last datagram until that expires.
+  EXPECT_GE(delivery_times[9].at(0) - robot.find_events<Connected>().back().time, 480ms);
+}
+
+TEST(StalledChannelTest, PlannedMoveKeepsOutcomesOfOtherChannels) {
+  TestFleet fleet{{.gateway_count = 2, .path_delays = {15ms}}};
+  fleet.start_all();
+  fleet.robots[0].stalled_channels = {9};
+  TestGateway& gateway = fleet.gateways[fleet.robots[0].get_gateway_index()];
+  run_drain_with_two_channels(fleet, 2s, [&](const SendOptions& options) {
+    (void)gateway.get_core().send_batch(fleet.get_time(), PeerId{}, std::array<Payload, 1>{},
+                                        options);
+    fleet.flush_node(gateway);
+  });
+  fleet.run_for(5s);
+  std::size_t delivered_count = 0;
+  for (const auto& report : gateway.find_events<OutcomeReport>()) {
+    delivered_count += report.value.outcome == Outcome::delivered ? report.value.count : 0;
+  }
+  EXPECT_EQ(delivered_count, fleet.robots[0].deliveries.size());
+}
+
+// An operator's endpoint is a driven robot with one gateway.
+TEST(StalledChannelTest, OperatorReportsToDrainingGatewayBeforeReceiptTimeout) {
+  TestFleet fleet{{.path_delays = {15ms}}};
+  fleet.robots[0].config.policy.weight = kMaxWeight;
+  fleet.robots[0].stalled_channels = {9};
+  fleet.start_all();
+  TestGateway& gateway = fleet.gateways[0];
+  std::map<SendId, TimePoint> send_times;
+  for (int step = 0; step < 75; ++step) {
+    for (const SendOptions& options : {SendOptions{.channel = 9, .lifetime = 2s}, SendOptions{}}) {
+      const SendResult result = gateway.get_core().send_batch(fleet.get_time(), PeerId{},
+                                                              std::array<Payload, 1>{}, options);
+      send_times[result.value()] = fleet.get_time();
+    }
+    fleet.flush_node(gateway);
+    fleet.run_for(20ms);
+  }
+  gateway.core->close(fleet.get_time());
+  fleet.flush_node(gateway);
+  fleet.run_for(5s);
+
+  std::size_t delivered_count = 0;
+  for (const auto& [time, peer, epoch, report] : gateway.find_events<OutcomeReport>()) {
+    delivered_count += report.outcome == Outcome::delivered ? report.count : 0;
+    EXPECT_LT(time - send_times.at(report.first_send_id), 2350ms);
+  }
+  EXPECT_EQ(delivered_count, 75U);
+}
+
+TEST(StalledChannelTest, DrivenRobotWaitsForOutcomeOfSecondLeg) {
+  TestFleet fleet{{.gateway_count = 2, .path_delays = {15ms}}};
+  TestRobot& robot = fleet.robots[0];
+  robot.config.policy.weight = kMaxWeight;
+  fleet.start_all();
+  TestGateway& gateway = fleet.gateways[robot.get_gateway_index()];
+  gateway.is_reading = false;
+  ASSERT_TRUE(
+      robot.get_core().send_batch(fleet.get_time(), std::array<Payload, 1>{}, {.lifetime = 2s}));
+  fleet.flush_node(robot);
+  fleet.run_for(100ms);
+  const DeliveryId id = gateway.core->take_datagram(fleet.get_time()).value().id;
+  gateway.core->close(fleet.get_time());
+  fleet.flush_node(gateway);
+  fleet.run_for(3s);
+  (void)gateway.core->settle_datagram(id, Disposition::delivered);
+  fleet.flush_node(gateway);
+  fleet.run_for(2s);
+
+  ASSERT_EQ(robot.find_events<OutcomeReport>().size(), 1U);
+  EXPECT_EQ(robot.find_events<OutcomeReport>()[0].value.outcome, Outcome::delivered);
+}
+
 TEST(ForwardingTest, RobotsTakeTurnsOfSixteenDatagrams) {
   TestFleet fleet{{.robot_count = 2}};
   fleet.start_all();

@@ -259,12 +259,21 @@ void TestFleet::send_traffic(std::size_t robot_index, Duration interval) {
   }
 }
 
-std::optional<Datagram> TestFleet::read_datagram(TestNode& node) const {
-  if (node.unread_channels.empty()) {
+std::optional<Datagram> TestFleet::read_datagram(TestNode& node) {
+  if (node.unread_channels.empty() && node.stalled_channels.empty()) {
     return node.is_reading ? node.core->receive(now_) : std::nullopt;
   }
   while (const auto taken = node.core->take_datagram(now_)) {
+    if (node.stalled_channels.contains(taken->datagram.channel)) {
+      schedule_action(now_ + taken->datagram.remaining_lifetime, [this, &node, id = taken->id] {
+        (void)node.core->release_datagram(id, ReadResult::missed);
+        (void)node.core->settle_datagram(id, Disposition::dropped);
+        flush_node(node);
+      });
+      continue;
+    }
     const bool is_read = !node.unread_channels.contains(taken->datagram.channel);
+    (void)node.core->release_datagram(taken->id, is_read ? ReadResult::read : ReadResult::missed);
     (void)node.core->settle_datagram(taken->id,
                                      is_read ? Disposition::delivered : Disposition::dropped);
     if (is_read) {

@@ -52,7 +52,8 @@ struct TestNode {
   std::vector<LogBatch> log_batches;
   std::size_t offered_count = 0;
   bool is_reading = true;
-  std::set<ChannelId> unread_channels;  ///< Their datagrams are taken and dropped.
+  std::set<ChannelId> unread_channels;   ///< Their datagrams are taken and dropped.
+  std::set<ChannelId> stalled_channels;  ///< Likewise, but dropped only at their deadlines.
   /// Whether log commits succeed. If empty, they never complete.
   std::optional<bool> is_log_durable = true;
   bool is_paused = false;
@@ -155,7 +156,7 @@ class TestFleet {
  private:
   void send_packet(TestPacket packet);
   void send_traffic(std::size_t robot_index, Duration interval);
-  [[nodiscard]] std::optional<Datagram> read_datagram(TestNode& node) const;
+  [[nodiscard]] std::optional<Datagram> read_datagram(TestNode& node);
   void read_application_output(TestNode& node);
   void arm_timer(TestNode& node);
   [[nodiscard]] bool is_robot(const TestNode& node) const;

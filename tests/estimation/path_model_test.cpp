@@ -123,6 +123,28 @@ TEST(ShaperMeterTest, RateLimitOutlastsTwoStrayMeasurementsButNotThree) {
   EXPECT_EQ(meter.limit_rate(now, 1e9), 1e9);
 }
 
+TEST(ShaperMeterTest, LinkThatSpeedsUpDuringMeasurementIsNoShaper) {
+  ShaperMeter meter;
+  const TimePoint now{1h};
+  const auto add_packets = [&](int count, Duration arrival_spacing, Duration queue_delay,
+                               Duration jitter) {
+    for (int index = 0; index < count; ++index) {
+      std::ignore = meter.add_sample({.time = now,
+                                      .arrival_spacing = arrival_spacing,
+                                      .size = 1000,
+                                      .is_consecutive = true,
+                                      .queue_delay = queue_delay,
+                                      .jitter = jitter});
+    }
+  };
+  add_packets(5, 10100us, 30ms, 0ms);
+  add_packets(12, 10100us, 30ms, 3ms);  // The jitter prolongs the second measurement.
+  std::ignore = meter.add_sample({.time = now, .arrival_spacing = 30ms, .size = 1000});
+  add_packets(30, 400us, 0ms, 0ms);
+  add_packets(2, 8ms, 10ms, 0ms);  // A brief stall.
+  EXPECT_EQ(meter.limit_rate(now, 1e9), 1e9);
+}
+
 TEST_F(PathModelTest, ConstantOrVaryingLinkIsNoShaper) {
   for (const double slow_rate : {100e3, 100e3, 150e3, 80e3, 120e3, 60e3, 100e3}) {
     rate = slow_rate;

@@ -87,6 +87,31 @@ TEST(TimestampMapperTest, ChangesOffsetOfReorderedFramesOnlyAtKeyframe) {
             867ms);
 }
 
+TEST(TimestampMapperTest, RequestsKeyframeOnlyWhileAllReorderedFramesAreLate) {
+  TimestampMapper mapper;
+  Duration time{};
+  const auto count_requests = [&](int frame_count, Duration delay, MessageType type) {
+    int request_count = 0;
+    for (; frame_count > 0; --frame_count, time += 33ms) {
+      (void)mapper.update_offset(make_frame(time + 66ms, time, type), time + delay, 50ms);
+      request_count += mapper.poll_keyframe_request(time + delay) ? 1 : 0;
+    }
+    return request_count;
+  };
+  EXPECT_EQ(count_requests(1, 0ms, MessageType::keyframe), 0);
+  EXPECT_EQ(count_requests(3, 80ms, MessageType::delta_frame), 0);
+  EXPECT_EQ(count_requests(30, 40ms, MessageType::delta_frame), 0);
+  EXPECT_EQ(count_requests(30, 80ms, MessageType::delta_frame), 1);
+  EXPECT_EQ(count_requests(60, 80ms, MessageType::delta_frame), 1);
+  EXPECT_EQ(count_requests(1, 80ms, MessageType::keyframe), 0);
+  EXPECT_EQ(count_requests(90, 80ms, MessageType::delta_frame), 0);
+
+  // A camera whose timestamps run slow is late again soon after each keyframe.
+  EXPECT_EQ(count_requests(15, 160ms, MessageType::delta_frame), 1);
+  EXPECT_EQ(count_requests(1, 160ms, MessageType::keyframe), 0);
+  EXPECT_EQ(count_requests(30, 240ms, MessageType::delta_frame), 0);
+}
+
 TEST(TimestampMapperTest, TimestampsIncreaseAcrossRestartOfTheSender) {
   TimestampMapper mapper;
   EXPECT_EQ(mapper.update_offset(make_frame(50ms, 50ms, MessageType::keyframe), 5s, 100ms), 4950ms);

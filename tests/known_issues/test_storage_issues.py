@@ -1,14 +1,12 @@
 """Known issues of the log."""
 
 import shutil
-import signal
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
-from daemons import Fleet
 from deployment import ALL_MODEMS
 from expected_failure import check_promise, known_issue
 
@@ -35,17 +33,3 @@ def test_robot_writes_under_one_gigabyte_per_day_on_btrfs(network, deployment, t
     assert written_size > 0
     size_per_day = written_size * 86400 / (time.monotonic() - start_time)
     check_promise(size_per_day < 1e9, f"{size_per_day / 1e9:.1f} GB per day")
-
-
-@known_issue("A crash without an open segment is not listed")
-def test_crash_before_the_first_commit_is_listed(fleet: Fleet) -> None:
-    key = fleet.authorize_robot("r1")
-    gateway = fleet.start_gateway()
-    gateway.stop(signal.SIGKILL)
-    gateway.start()
-    robot = fleet.start_robot(key, [gateway])
-    gateway.wait_for_log("r1: connected")
-    assert (robot.stop(), gateway.stop()) == (0, 0)
-    output = fleet.run_command("events", gateway.state_directory, "--all-robots").stdout
-    assert "connected" in output
-    check_promise("crash" in output, output)

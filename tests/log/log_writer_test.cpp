@@ -5,11 +5,13 @@
 
 #include <gmock/gmock.h>
 
+#include "base/command_range.h"
 #include "base/error.h"
 #include "base/logged_send_id.h"
 #include "log/synthetic_traffic.h"
 #include "runtime/io/poller.h"
 #include "runtime/io/temporary_directory.h"
+#include "runtime/log/commit_backlog.h"
 #include "runtime/log/segment_reader.h"
 
 namespace mpdgram::log {
@@ -176,6 +178,39 @@ TEST_F(LogWriterTest, DiscardsFullBacklogExceptChangesOfOpenConnections) {
   EXPECT_THAT(committed_batches.back().opened, ElementsAre(make_opened_record(2)));
   EXPECT_THAT(committed_batches.back().ranges, SizeIs(1));
   EXPECT_THAT(committed_batches.back().closed, ElementsAre(earlier_closed));
+}
+
+TEST(CommitBacklogTest, DiscardKeepsNewestCommandRanges) {
+  LogBatch batch;
+  for (std::uint64_t index = 0; index <= kMaxRetainedCommandRangeCount; ++index) {
+    batch.events.push_back(encode_command_range({1, index, index, 1}));
+    batch.events.push_back(encode_pending_commands({}));
+  }
+  CommitBacklog backlog;
+  backlog.add_batch({}, batch, false);
+  backlog.discard_records();
+  Commit commit;
+  backlog.take_commit(commit);
+  ASSERT_EQ(commit.batch.events.size(), kMaxRetainedCommandRangeCount);
+  EXPECT_EQ(commit.batch.events.front(), encode_command_range({1, 1, 1, 1}));
+}
+
+TEST(CommitBacklogTest, DiscardKeepsFirstAndLastSentRecordWithTheirConnection) {
+  const ConnectionOpenedRecord opened = make_opened_record(1);
+  LogBatch batch{.opened = {opened}, .closed = {{opened.connection_id}}};
+  for (std::uint64_t index = 0; index < 4; ++index) {
+    batch.ranges.push_back({opened.connection_id, RangeKind::sent, {}, index, index, 1});
+    batch.ranges.push_back({opened.connection_id, RangeKind::delivered, {}, index, 0, 1});
+  }
+  const std::vector expected{batch.ranges[0], batch.ranges[6]};
+  CommitBacklog backlog;
+  backlog.add_batch({}, batch, false);
+  backlog.discard_records();
+  Commit commit;
+  backlog.take_commit(commit);
+  EXPECT_EQ(commit.batch.ranges, expected);
+  EXPECT_THAT(commit.batch.opened, ElementsAre(opened));
+  EXPECT_THAT(commit.batch.closed, SizeIs(1));
 }
 
 TEST_F(LogWriterTest, FullBacklogFirstLosesOnlySendIdsOfClients) {

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "known_issues/expected_failure.h"
 #include "membership/changing_fleet.h"
 
 namespace mpdgram::membership {
@@ -349,6 +350,50 @@ class MembershipSearch {
   std::string steps_;
   std::string violation_;
 };
+
+/// The history of journal/bugs/N-removed-gateway-strands-robots.md. The hosts 0 and 1 are the
+/// gateways A and B. If `is_theft`, a thief of A's key runs host 2, and otherwise A moves there.
+/// Returns true if the robot ends with a connection, which only host 2 can have.
+bool run_disputed_move(bool is_theft) {
+  ChangingFleet fleet{3, 1};
+  const std::array keys{fleet.draw_key(), fleet.draw_key()};
+  const GatewayList first_list{
+      1, {ChangingFleet::make_entry(0, keys[0]), ChangingFleet::make_entry(1, keys[1])}};
+  const GatewayList second_list{2, {ChangingFleet::make_entry(2, keys[0])}};
+  fleet.start_gateway(0, {keys[0]}, first_list);
+  fleet.start_gateway(1, {keys[1]}, first_list);
+  fleet.start_robot(first_list.gateways);
+  fleet.run_for(10s);
+
+  fleet.stop_gateway(1);
+  fleet.start_gateway(2, {keys[0]}, second_list);
+  if (is_theft) {
+    fleet.interception = {0, 2};
+  } else {
+    fleet.publish_list(0, second_list);
+  }
+  fleet.run_for(30s);
+  fleet.interception.reset();
+  fleet.stop_gateway(0);
+  fleet.run_for(30s);
+  EXPECT_TRUE(fleet.is_connected());
+  EXPECT_EQ(fleet.get_membership().get_directory().get_list(), second_list);
+
+  fleet.start_gateway(1, {keys[1]}, first_list);
+  fleet.run_for(2min);
+  fleet.stop_gateway(1);
+  fleet.run_for(kConvergenceTime);
+  return fleet.is_connected();
+}
+
+TEST(DisputedMoveTest, ThiefNeedsAnotherInterceptionAfterDispute) {
+  EXPECT_FALSE(run_disputed_move(true));
+}
+
+TEST(DisputedMoveTest, RobotReturnsToMovedGatewayAfterRemovedOneStops) {
+  expect_known_issue("A removed gateway that runs again can strand robots",
+                     run_disputed_move(false), "the robot has no connection");
+}
 
 constexpr std::uint64_t kTestCount = 40;
 

@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "core/membership/gateway_groups.h"
 #include "core/membership/gateway_list_text.h"
+#include "known_issues/expected_failure.h"
 #include "membership/test_gateways.h"
 
 namespace mpdgram::membership {
@@ -117,6 +118,74 @@ TEST_F(MembershipTest, OneKeyCannotRedirectWhileAnotherGatewayAnswers) {
     EXPECT_EQ(get_state(0), member);
     EXPECT_EQ(get_state(7), retired);
   }
+}
+
+TEST_F(MembershipTest, NewerListOfMemberIsNoDisputeWhileItsTextIsMissing) {
+  restart_robot({0, 1});
+  confirm_list(make_list(1, {0, 1}));
+  const GatewayAddress moved{make_gateway(0).public_key, make_gateway(7).address};
+  receive_list(0, {2, {moved}});
+  wait_for_decision();
+  ASSERT_EQ(get_version(), 2U);
+
+  const GatewayList list{3, {moved, make_gateway(8)}};
+  membership.handle_answer(now, moved, compute_list_id(list));
+  wait_for_decision();
+  EXPECT_EQ(get_version(), 2U);
+  membership.handle_list(now, moved, format_gateway_list(list));
+  wait_for_decision();
+  EXPECT_EQ(get_version(), 3U);
+}
+
+TEST_F(MembershipTest, DisputeKeepsTheAddressOfItsGateway) {
+  restart_robot({0, 1});
+  const GatewayList first_list = make_list(1, {0, 1});
+  confirm_list(first_list);
+  const GatewayAddress moved{make_gateway(0).public_key, make_gateway(7).address};
+  receive_list(0, {2, {moved}});
+  wait_for_decision();
+  restart_robot({0, 1});
+  receive_list(1, make_list(3, {1, 8}));
+  wait_for_decision();
+  ASSERT_EQ(get_version(), 3U);
+
+  membership.handle_answer(now, moved, compute_list_id(first_list));
+  EXPECT_EQ(membership.get_membership_state(moved), member);
+  EXPECT_EQ(get_state(8), retired);
+}
+
+TEST_F(MembershipTest, RemovedGatewayWithOldListDoesNotEraseAddressOfTheOther) {
+  restart_robot({0, 1});
+  confirm_list(make_list(1, {0, 1}));
+  const GatewayAddress moved{make_gateway(0).public_key, make_gateway(7).address};
+  receive_list(0, {2, {moved}});
+  wait_for_decision();
+  membership.handle_connection(moved);
+  ASSERT_EQ(get_version(), 2U);
+
+  receive_answer(1, make_list(1, {0, 1}));
+  expect_known_issue("A removed gateway that runs again can strand robots",
+                     membership.get_membership_state(moved) != retired, "the address is erased");
+}
+
+TEST_F(MembershipTest, UnfinishedRolloutDoesNotUndoUnconfirmedList) {
+  restart_robot({0, 1});
+  confirm_list(make_list(1, {0, 1}));
+  const GatewayAddress moved{make_gateway(0).public_key, make_gateway(7).address};
+  GatewayList list{2, {moved, make_gateway(8)}};
+  receive_list(0, list);
+  wait_for_decision();
+  restart_robot({0, 1});
+
+  receive_answer(8, list);
+  list.version = 3;
+  membership.handle_list(now, moved, format_gateway_list(list));
+  wait_for_decision();
+  EXPECT_NE(membership.get_membership_state(moved), retired);
+  receive_answer(8, list);
+  membership.handle_list(now, moved, format_gateway_list(list));
+  wait_for_decision();
+  EXPECT_EQ(get_version(), 3U);
 }
 
 TEST_F(MembershipTest, PreviousKeyOfOneGatewayIsNoSecondWitness) {

@@ -1,12 +1,15 @@
 import asyncio
 import contextlib
 import functools
+import gc
+import threading
 import time
 from unittest import mock
 
 import pytest
 
 import mpdgram
+from mpdgram._library import blocking_library
 from loopback_pair import LIFETIME_S, TIMEOUT_S, try_send
 
 
@@ -64,6 +67,22 @@ async def test_cancelled_receive_loses_no_datagram(pair):
             await asyncio.wait_for(driver.receive(), 0.01)
         await send_until_accepted(pair.robot, b"frame")
         assert (await driver.receive()).payload == b"frame"
+
+
+@run_in_event_loop
+async def test_cancelled_receive_leaves_no_future(pair):
+    def count_futures() -> int:
+        gc.collect()
+        return sum(isinstance(item, asyncio.Future) for item in gc.get_objects())
+
+    async with mpdgram.AsyncDriver(pair.gateway) as driver:
+        initial_count = count_futures()
+        # An idle client's descriptor never becomes readable.
+        with mock.patch.object(driver, "_wake_waiters"):
+            for _ in range(50):
+                with pytest.raises(asyncio.TimeoutError):
+                    await asyncio.wait_for(driver.receive(), 0.001)
+            assert count_futures() < initial_count + 10
 
 
 @run_in_event_loop
@@ -136,6 +155,64 @@ async def test_exception_in_event_handler_that_reached_block_allows_long_cleanup
             pair.robot.abort()
             try:
                 await asyncio.wait_for(driver.receive(), TIMEOUT_S)
+            finally:
+                await asyncio.sleep(2.2)
+                record_end_of_cleanup()
+    record_end_of_cleanup.assert_called_once()
+
+
+@pytest.mark.parametrize("ending", ["exit", "close", "cancellation"])
+@run_in_event_loop
+async def test_exception_in_event_handler_reaches_block_before_a_slow_abort_ends(pair, ending):
+    is_cleanup_done, results = threading.Event(), []
+    destroy = blocking_library.mpdgram_destroy
+
+    def destroy_after_cleanup(pointer):
+        is_done = is_cleanup_done.wait(10)
+        time.sleep(0.1)
+        destroy(pointer)
+        results.append(is_done)
+
+    with mock.patch.object(blocking_library, "mpdgram_destroy", destroy_after_cleanup):
+        error_class = asyncio.CancelledError if ending == "cancellation" else ZeroDivisionError
+        with pytest.raises(error_class):
+            async with mpdgram.AsyncDriver(pair.gateway, on_event=lambda event: 1 / 0) as driver:
+                pair.robot.start_shutdown()
+                pair.robot.process()
+                try:
+                    await driver.receive()
+                finally:
+                    assert pair.gateway.is_closed
+                    is_cleanup_done.set()
+                    if ending == "close":
+                        pair.gateway.close()
+                        assert results
+                    elif ending == "cancellation":
+                        asyncio.current_task().cancel()
+    assert results == [True]
+
+
+async def receive_in_task_group(driver):
+    async with asyncio.TaskGroup() as group:
+        group.create_task(driver.receive())
+
+
+async def receive_with_other_exception(driver):
+    try:
+        await driver.receive()
+    except ZeroDivisionError as error:
+        raise RuntimeError from error
+
+
+@pytest.mark.parametrize("receive", [receive_in_task_group, receive_with_other_exception])
+@run_in_event_loop
+async def test_wrapped_exception_of_event_handler_allows_long_cleanup(pair, receive):
+    record_end_of_cleanup = mock.Mock()
+    with pytest.raises(ZeroDivisionError):
+        async with mpdgram.AsyncDriver(pair.gateway, on_event=lambda event: 1 / 0) as driver:
+            pair.robot.abort()
+            try:
+                await asyncio.create_task(receive(driver))
             finally:
                 await asyncio.sleep(2.2)
                 record_end_of_cleanup()

@@ -1,4 +1,5 @@
 #include "base/logged_send_id.h"
+#include "log/file_size_limit.h"
 #include "reconcile/reconciler_fixture.h"
 
 namespace mpdgram::reconcile {
@@ -23,6 +24,11 @@ class PendingCommandTest : public ReconcilerTest {
     operator_log.reset();
   }
 
+  void fail_operator_commit(const LogBatch& batch) {
+    const log::FileSizeLimit limit{0};
+    EXPECT_FALSE(operator_log->commit_batch({}, batch));
+  }
+
   std::optional<log::SegmentWriter> operator_log{make_config(Role::robot)};
 };
 
@@ -34,6 +40,32 @@ TEST_F(PendingCommandTest, HaveRowsAlthoughTheirConnectionWasClosed) {
 TEST_F(PendingCommandTest, HaveNoRowsIfRecordWithoutConnectionEndsThem) {
   close_operator_log({encode_pending_commands({1000, 0, 1007, 0})});
   EXPECT_THAT(resolve_ranges(), testing::IsEmpty());
+}
+
+TEST_F(PendingCommandTest, HaveRowIfFailedCommitHasLostUnknownOutcome) {
+  {
+    log::SegmentWriter robot_log{
+        {.state_directory = directory.get_path() / "driven", .role = Role::robot}};
+    ASSERT_TRUE(
+        robot_log.commit_batch({}, {.events = {encode_settled_commands({false, 1007, 1})}}));
+  }
+  fail_operator_commit({.ranges = {make_range(RangeKind::sent, 0, 2, 50)},
+                        .events = {encode_command_range({1, 1007, 51, 1})}});
+  fail_operator_commit({.events = {encode_command_range({1, 1006, 50, 1})}});
+  close_operator_log({encode_pending_commands({1000, 0, 1008, 0})});
+  EXPECT_THAT(resolve_ranges(),
+              testing::UnorderedElementsAre("1006-1007 delivered", "1007-1008 not_delivered"));
+}
+
+TEST_F(PendingCommandTest, HaveOneRowEachIfFailedCommitHasLostSomeTransmissions) {
+  ASSERT_TRUE(operator_log->commit_batch({}, {.ranges = {make_range(RangeKind::sent, 0, 1, 50)}}));
+  fail_operator_commit(
+      {.ranges = {make_range(RangeKind::sent, 1, 3, 50)}, .closed = {{kOpened.connection_id}}});
+  // This segment has no connection, and the latest PendingCommands include 1003 and 1004.
+  ASSERT_TRUE(operator_log->commit_batch({}, {.events = {encode_command_range({1, 1002, 50, 3})}}));
+  operator_log.reset();
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-1 indeterminate", "1002-1005 delivered",
+                                                     "1005-1007 delivered"));
 }
 
 TEST_F(PendingCommandTest, AreOnlyReceivedAfterEndOfSnapshot) {
@@ -51,6 +83,22 @@ TEST_F(PendingCommandTest, AreOnlyReceivedAfterEndOfSnapshot) {
   expect_open_ends({"1007- indeterminate"});
 }
 
+TEST_F(PendingCommandTest, AreOnlyReceivedAfterLastGivenSegment) {
+  operator_log.reset();  // Its connection is open, as at a rotation.
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("1003-1007 received"));
+}
+
+TEST_F(PendingCommandTest, AreOnlyReceivedAlthoughAnotherLinkHasMoreSegments) {
+  operator_log.reset();
+  opened.gateway_key.bytes[0] ^= std::byte{1};
+  for (int count = 0; count < 2; ++count) {
+    ++opened.epoch;
+    log::SegmentWriter writer{{.state_directory = directory.get_path() / "gateway-1"}};
+    ASSERT_TRUE(writer.commit_batch({}, {.opened = {opened}, .closed = {{opened.connection_id}}}));
+  }
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("1003-1007 received"));
+}
+
 TEST_F(ReconcilerTest, UnknownCommandThatWasNeverTransmittedIsNotDelivered) {
   log::SegmentWriter writer{make_config(Role::robot)};
   ASSERT_TRUE(writer.commit_batch({}, {.opened = {kOpened},
@@ -59,6 +107,17 @@ TEST_F(ReconcilerTest, UnknownCommandThatWasNeverTransmittedIsNotDelivered) {
   ASSERT_TRUE(writer.commit_batch({}, {.events = {encode_command_range({1, 1000, 50, 5})}}));
   ASSERT_TRUE(writer.commit_batch(
       {}, {.ranges = {{.kind = RangeKind::refused, .first_send_id = 52, .count = 9}}}));
+  EXPECT_THAT(resolve_ranges(),
+              testing::UnorderedElementsAre("1000-1002 indeterminate", "1002-1005 not_delivered"));
+}
+
+TEST_F(ReconcilerTest, RepeatedCommandRangeCausesNoSecondRow) {
+  log::SegmentWriter writer{make_rotating_config(Role::robot)};
+  const EventRecord commands = encode_command_range({1, 1000, 50, 5});
+  ASSERT_TRUE(writer.commit_batch({}, {.opened = {kOpened}, .events = {commands}}));
+  ASSERT_TRUE(writer.commit_batch(
+      {}, {.ranges = {{.kind = RangeKind::refused, .first_send_id = 52, .count = 9}},
+           .events = {commands}}));
   EXPECT_THAT(resolve_ranges(),
               testing::UnorderedElementsAre("1000-1002 indeterminate", "1002-1005 not_delivered"));
 }

@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "known_issues/expected_failure.h"
 #include "reconcile/reconciler_fixture.h"
 #include "runtime/log/segment_recovery.h"
 
@@ -183,6 +184,95 @@ TEST_F(CoverageTest, LeavesConnectionOfAnOperatorsMissingLinkUnverified) {
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
 }
 
+TEST_F(CoverageTest, LeavesConnectionUnverifiedIfOperatorHasReorderedItsGateways) {
+  log::LogConfig link = make_config(Role::robot);
+  link.state_directory /= "gateway-0";
+  const auto write_crashed_run = [&](ConnectionOpenedRecord record) {
+    record.epoch = ++opened.epoch;
+    EXPECT_TRUE(log::SegmentWriter{link}.commit_batch({}, {.opened = {record}}));
+    const auto segment = remove_trailer(log::find_segments(link.state_directory)->back());
+    log::recover_segments(segment.parent_path());
+  };
+  write_crashed_run(kOpened);
+  write_crashed_run({kOpened.connection_id, {}, kOpened.robot_key, PublicKey{}});
+  // In that run, the link to this gateway had another directory, which is not among the inputs.
+  write_segment(Role::gateway, {make_range(RangeKind::acknowledged, 0, 30)});
+  write_crashed_run(kOpened);
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+
+  // The end of the directly preceding run can have had this connection.
+  ++opened.epoch;
+  write_segment(Role::gateway, {make_range(RangeKind::acknowledged, 0, 20)},
+                {{kOpened.connection_id, ResetReason::timeout}});
+  write_crashed_run(kOpened);
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified", "0-20 acknowledged_but_missing"));
+  expect_open_ends({"30- indeterminate"});
+}
+
+TEST_F(CoverageTest, LeavesConnectionUnverifiedIfOperatorHasRunWithFewerGateways) {
+  const auto write_crashed_run = [&](const char* link_name) {
+    log::LogConfig link = make_config(Role::robot);
+    link.state_directory /= link_name;
+    ++opened.epoch;
+    EXPECT_TRUE(log::SegmentWriter{link}.commit_batch({}, {.opened = {opened}}));
+    auto segment = remove_trailer(log::find_segments(link.state_directory)->back());
+    log::recover_segments(segment.parent_path());
+    return segment;
+  };
+  write_crashed_run("gateway-1");
+  remove(write_crashed_run("gateway-0"));
+  write_segment(Role::gateway, {make_range(RangeKind::acknowledged, 0, 30)},
+                {{kOpened.connection_id, ResetReason::timeout}});
+  write_crashed_run("gateway-1");
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+  write_crashed_run("gateway-0");
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+}
+
+TEST_F(CoverageTest, CopyOfLogDoesNotHideSeriesEndsOfStateDirectory) {
+  remove_trailer(write_complete_run());
+  log::recover_segments(gateway_log);
+  start_connection();
+  ASSERT_TRUE(
+      log::SegmentWriter{make_second_worker_config()}.commit_batch({}, {.opened = {opened}}));
+  remove(log::find_segments(gateway_log)->back());
+  write_complete_run();
+  copy(gateway_log, directory.get_path() / "archive");
+  log_index = index_logs(std::array{directory.get_path() / "archive", gateway_log,
+                                    make_config(Role::robot).state_directory})
+                  .value();
+  EXPECT_THAT(resolve_indexed_ranges(), ElementsAre("0-30 unverified"));
+  expect_open_ends({"30- not_delivered", "30- indeterminate"});
+}
+
+TEST_F(CoverageTest, LeavesConnectionUnverifiedIfAllSegmentsOfItsWorkerAreArchived) {
+  remove_trailer(write_complete_run());
+  log::recover_segments(gateway_log);
+  start_connection();
+  ASSERT_TRUE(
+      log::SegmentWriter{make_second_worker_config()}.commit_batch({}, {.opened = {opened}}));
+  remove(log::find_segments(gateway_log)->back());
+  write_complete_run();
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+  expect_open_ends({"30- not_delivered", "30- indeterminate"});
+}
+
+TEST_F(CoverageTest, LeavesConnectionUnverifiedIfCopyOfLogLacksAllSegmentsOfItsWorker) {
+  remove_trailer(write_complete_run());
+  log::recover_segments(gateway_log);
+  start_connection();
+  ASSERT_TRUE(
+      log::SegmentWriter{make_second_worker_config()}.commit_batch({}, {.opened = {opened}}));
+  remove(log::find_segments(gateway_log)->back());
+  ASSERT_TRUE(remove(gateway_log.parent_path() / "next-segment-001"));
+  write_complete_run();
+  const auto ranges = resolve_ranges();
+  ASSERT_EQ(ranges.size(), 1);
+  expect_open_ends({"30- not_delivered", "30- indeterminate", "0- indeterminate"});
+  expect_known_issue("A partial copy of a gateway's log can give a false contradiction",
+                     ranges[0] == "0-30 unverified", ranges[0]);
+}
+
 TEST_F(CoverageTest, ArchiveAmongTheInputsMakesNoHoleInTheSendersLog) {
   const auto segment = write_complete_run();
   remove_trailer(write_complete_run());
@@ -202,6 +292,34 @@ TEST_F(CoverageTest, SnapshotWithCorruptFrameShowsNoContradiction) {
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-10 acknowledged_but_missing"));
   EXPECT_THAT(resolve_ranges({.is_snapshot = true}), ElementsAre("0-10 unverified"));
   EXPECT_TRUE(log_index.input.has_damage());
+}
+
+/// A backup reads the parameter's number of padding bytes before two commits, and the rest after.
+class SlowBackupTest : public CoverageTest, public testing::WithParamInterface<std::size_t> {};
+
+// Each frame header starts with two zeros, so four do not prove that the content ends.
+INSTANTIATE_TEST_SUITE_P(ZeroCounts, SlowBackupTest, testing::Values(4, log::kFrameHeaderSize));
+
+TEST_P(SlowBackupTest, ShowsNoContradictionAfterRestore) {
+  start_connection();
+  const auto backup = directory.get_path() / "backup";
+  {
+    log::SegmentWriter writer{make_config(Role::gateway)};
+    ASSERT_TRUE(writer.commit_batch({}, {.opened = {opened}}));
+    ASSERT_TRUE(writer.commit_batch({}, {.ranges = {make_range(RangeKind::delivered, 0, 5)}}));
+    const auto file = log::inspect_segment(log::find_segments(gateway_log)->back()).value();
+    ASSERT_TRUE(writer.commit_batch({}, {.ranges = {make_range(RangeKind::delivered, 5, 20)}}));
+    ASSERT_TRUE(writer.commit_batch({}, {.ranges = {make_range(RangeKind::delivered, 20, 30)}}));
+    copy(gateway_log, backup);
+    std::fstream{log::find_segments(backup)->back()}.seekp(static_cast<std::streamoff>(file.size))
+        << std::string(GetParam(), '\0');
+  }
+  remove_all(gateway_log);
+  rename(backup, gateway_log);
+  log::recover_segments(gateway_log);
+  const bool is_end_proven = GetParam() >= log::kFrameHeaderSize;
+  EXPECT_THAT(resolve_ranges(), ElementsAre(is_end_proven ? "5-30 unverified" : "5-20 unverified"));
+  EXPECT_EQ(log_index.input.has_damage(), !is_end_proven);
 }
 
 TEST_F(CoverageTest, PrefersOriginalSegmentToRestoredCopyInLargerFile) {

@@ -1,3 +1,4 @@
+#include "known_issues/expected_failure.h"
 #include "reconcile/reconciler_fixture.h"
 
 namespace mpdgram::reconcile {
@@ -17,7 +18,7 @@ class RelayResolverTest : public ReconcilerTest {
                              40};
     log::SegmentWriter gateway_log{make_config(Role::gateway)};
     ASSERT_TRUE(gateway_log.commit_batch(
-        {}, {.opened = {kOpened}, .events = {encode_relayed_range(range)}}));
+        {}, {.opened = gateway_connections, .events = {encode_relayed_range(range)}}));
     log::SegmentWriter operator_log{
         {.state_directory = directory.get_path() / "operator", .role = Role::robot}};
     ASSERT_TRUE(operator_log.commit_batch(
@@ -37,6 +38,8 @@ class RelayResolverTest : public ReconcilerTest {
     }
     return uplink;
   }
+
+  std::vector<ConnectionOpenedRecord> gateway_connections{kOpened};
 };
 
 TEST_F(RelayResolverTest, ResolvesFromOperatorLog) {
@@ -59,6 +62,31 @@ TEST_F(RelayResolverTest, IgnoresLinkToOtherGatewayWithSameEpoch) {
   other_key.bytes[0] ^= std::byte{0x80};
   write_logs(/*is_only_copy=*/true, other_key);
   EXPECT_THAT(resolve_uplink(), testing::ElementsAre("0-50 indeterminate"));
+}
+
+TEST_F(RelayResolverTest, ResolvesIfLegsUseDifferentKeysOfOneGateway) {
+  ConnectionOpenedRecord& other = gateway_connections.emplace_back(log::make_opened_record(2));
+  other.gateway_key.bytes[0] ^= std::byte{0x80};
+  write_logs(/*is_only_copy=*/false, other.gateway_key);
+  EXPECT_THAT(resolve_uplink(),
+              testing::ElementsAre("0-10 indeterminate", "10-20 delivered", "20-50 indeterminate"));
+}
+
+TEST_F(RelayResolverTest, ResolvesIfLegsUseDifferentKeysAndWorkers) {
+  ConnectionOpenedRecord other = log::make_opened_record(2);
+  other.gateway_key.bytes[0] ^= std::byte{0x80};
+  log::LogConfig config = make_config(Role::gateway);
+  config.worker_index = 1;
+  ASSERT_TRUE(log::SegmentWriter{config}.commit_batch({}, {.opened = {other}}));
+  write_logs(/*is_only_copy=*/false, other.gateway_key);
+  const std::vector<std::string> expected{"0-10 indeterminate", "10-20 delivered",
+                                          "20-50 indeterminate"};
+  ASSERT_EQ(resolve_uplink(), expected);
+
+  rename(config.state_directory / log::kLogDirectoryName, directory.get_path() / "archive");
+  findings.clear();
+  expect_known_issue("An archive can hide that two keys are one gateway's",
+                     resolve_uplink() == expected, "all datagrams are indeterminate");
 }
 
 }  // namespace

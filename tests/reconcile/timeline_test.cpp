@@ -1,6 +1,9 @@
 #include "runtime/timeline/timeline.h"
 
+#include "known_issues/expected_failure.h"
+#include "log/file_size_limit.h"
 #include "reconcile/reconciler_fixture.h"
+#include "runtime/log/log_writer.h"
 #include "runtime/log/segment_recovery.h"
 
 namespace mpdgram::reconcile {
@@ -71,6 +74,91 @@ TEST_F(TimelineTest, ListsCrashAfterReconnectionAtStartOfSegment) {
   EXPECT_THAT(list_entries({.robot = "r1"}), testing::Contains("r1 crash"));
 }
 
+TEST_F(TimelineTest, ListsCrashBeforeTrailerOfPreviousSegmentOnce) {
+  {
+    log::SegmentWriter writer{make_rotating_config(Role::gateway)};
+    ASSERT_TRUE(writer.commit_batch(kIncidentTime, {.opened = {log::make_opened_record(1, "r1")}}));
+    ASSERT_TRUE(writer.commit_batch(kIncidentTime + 1s, make_refusal()));
+  }
+  const auto segments = log::find_segments(directory.get_path()).value();
+  for (const auto& segment : segments) {
+    resize_file(segment, file_size(segment) - log::kSegmentTrailerSize);
+  }
+  log::recover_segments(segments.back().parent_path());
+  EXPECT_THAT(list_entries({.robot = "r1"}), ElementsAre("r1 connected", "r1 crash"));
+}
+
+TEST_F(TimelineTest, ListsGatewayWithPreviousKeyUnderOneName) {
+  log::LogConfig config = make_config(Role::gateway);
+  for (const std::uint8_t number : std::array<std::uint8_t, 2>{1, 2}) {
+    opened = log::make_opened_record(number, "r");
+    opened.gateway_key.bytes[0] = std::byte{number};
+    config.worker_index = number;
+    ASSERT_TRUE(log::SegmentWriter{config}.commit_batch(kIncidentTime, {.opened = {opened}}));
+    const auto segment = log::find_segments(config.state_directory)->back();
+    resize_file(segment, file_size(segment) - log::kSegmentTrailerSize);
+  }
+  log::recover_segments(config.state_directory / log::kLogDirectoryName);
+  const auto expect_entries = [this](const std::string& name) {
+    const auto result =
+        timeline::read_timeline({&directory.get_path(), 1}, {.has_all_robots = true});
+    EXPECT_THAT(result->entries, testing::Each(testing::Field(&timeline::Entry::gateway, name)));
+    EXPECT_EQ(std::ranges::count(result->entries, "crash", &timeline::Entry::kind), 1);
+  };
+  expect_entries("gateway");
+  opened.peer_name = "192.0.2.1:7000";
+  write_run(Role::robot, kIncidentTime, {.opened = {opened}});
+  expect_entries(opened.peer_name);
+}
+
+TEST_F(TimelineTest, ListsCrashInRotationWithoutConnectionOnce) {
+  {
+    log::SegmentWriter writer{make_rotating_config(Role::robot)};
+    ASSERT_TRUE(writer.commit_batch(kIncidentTime, make_refusal()));
+    ASSERT_TRUE(writer.commit_batch(kIncidentTime + 1s, make_refusal()));
+  }
+  const auto segments = log::find_segments(directory.get_path()).value();
+  for (const auto& segment : segments) {
+    resize_file(segment, file_size(segment) - log::kSegmentTrailerSize);
+  }
+  log::recover_segments(segments.back().parent_path());
+  const auto crash_count = std::ranges::count(list_entries({}), "robot crash");
+  ASSERT_GT(crash_count, 0);
+  expect_known_issue("`events` can miscount a crash", crash_count == 1, "it is listed twice");
+}
+
+TEST_F(TimelineTest, ListsCrashOfOperatorBeforeItsFirstCommit) {
+  const auto count_crashes = [this](log::DiskAccess disk_access) {
+    std::filesystem::remove_all(make_config(Role::robot).state_directory);
+    write_run(Role::robot, kIncidentTime, make_refusal());
+    log::LogConfig config = make_config(Role::robot);
+    config.disk_access = disk_access;
+    const auto crashed_writer = log::open_log_writer(config).value();
+    log::open_log_writer(config).value().reset();
+    return std::ranges::count(list_entries({}), "robot crash");
+  };
+  ASSERT_EQ(count_crashes(log::DiskAccess::blocking), 1);
+  expect_known_issue("`events` can miscount a crash", count_crashes(log::DiskAccess::deferred) == 1,
+                     "it is not listed");
+}
+
+TEST_F(TimelineTest, ListsCrashWhoseSegmentWasArchivedBeforeRestart) {
+  const log::LogConfig config = make_config(Role::robot);
+  create_directory(config.state_directory);
+  const auto crashed_writer = log::open_log_writer(config).value();
+  const WallTime commit_time = log::read_wall_time() + 24h;
+  write_run(Role::robot, commit_time, make_refusal());
+  const auto segment = log::find_segments(directory.get_path())->back();
+  resize_file(segment, file_size(segment) - log::kSegmentTrailerSize);
+  create_directory(directory.get_path() / "archive");
+  rename(segment, directory.get_path() / "archive" / segment.filename());
+  log::open_log_writer(config).value().reset();
+
+  ASSERT_THAT(list_entries({.until = commit_time - 1s}), testing::IsEmpty());
+  expect_known_issue("`events` can miscount a crash",
+                     std::ranges::count(list_entries({}), "robot crash") == 1, "it is not listed");
+}
+
 TEST_F(TimelineTest, NamesTheWriterOfEachSegmentOfASharedArchive) {
   for (const int index : {1, 2}) {
     log::LogConfig config = make_config(Role::robot);
@@ -101,6 +189,50 @@ TEST_F(TimelineTest, NameSelectsOnlyTheTimeInWhichRobotHadIt) {
   EXPECT_THAT(list_entries({.robot = "r1"}), ElementsAre("r1 connected"));
   EXPECT_THAT(list_entries({.robot = "spare"}),
               ElementsAre("spare connected", "spare connected", "spare refused"));
+}
+
+TEST_F(TimelineTest, ListsResetOfFailedCommitAtItsTimeAndNoLaterCrash) {
+  {
+    log::SegmentWriter writer{make_config(Role::gateway)};
+    ASSERT_TRUE(writer.commit_batch(kIncidentTime, {.opened = {log::make_opened_record(1, "r1")}}));
+    {
+      const log::FileSizeLimit limit{0};
+      ASSERT_FALSE(writer.commit_batch(
+          kIncidentTime + 1s,
+          {.ranges = {make_range(RangeKind::sent, 0, 5)}, .closed = {{kOpened.connection_id}}}));
+    }
+    ASSERT_TRUE(writer.commit_batch(kIncidentTime + 1min, {}));
+  }
+  const auto segment = log::find_segments(directory.get_path())->back();
+  resize_file(segment, file_size(segment) - log::kSegmentTrailerSize);
+  log::recover_segments(segment.parent_path());
+  EXPECT_THAT(list_entries({.robot = "r1"}), ElementsAre("r1 connected", "r1 reset"));
+  EXPECT_THAT(list_entries({.robot = "r1", .since = kIncidentTime + 2s}), testing::IsEmpty());
+}
+
+TEST_F(TimelineTest, SeparatesGatewaysOfSharedArchiveThatIsNamedLog) {
+  const auto archive = directory.get_path() / "archive";
+  create_directories(archive / log::kLogDirectoryName);
+  log::LogConfig config = make_config(Role::gateway);
+  for (const std::uint8_t number : std::array<std::uint8_t, 2>{1, 2}) {
+    opened = log::make_opened_record(number, "r");
+    opened.gateway_key.bytes[0] = std::byte{number};
+    ASSERT_TRUE(log::SegmentWriter{config}.commit_batch(kIncidentTime, {.opened = {opened}}));
+    copy(config.state_directory / log::kLogDirectoryName, archive / log::kLogDirectoryName);
+    copy_file(config.state_directory / "next-segment-000", archive / "next-segment-000",
+              std::filesystem::copy_options::overwrite_existing);
+    remove_all(config.state_directory);
+  }
+  opened.peer_name = "192.0.2.1:7000";
+  write_run(Role::robot, kIncidentTime, {.opened = {opened}});
+  const auto count_entries_with_address = [this] {
+    const auto result =
+        timeline::read_timeline({&directory.get_path(), 1}, {.has_all_robots = true});
+    return std::ranges::count(result->entries, opened.peer_name, &timeline::Entry::gateway);
+  };
+  EXPECT_EQ(count_entries_with_address(), 2);
+  remove(archive / "next-segment-000");
+  EXPECT_EQ(count_entries_with_address(), 2);
 }
 
 }  // namespace

@@ -158,6 +158,18 @@ TEST(PolicedLinkTest, NormalPriorityIsNotRefusedWhileLowIsSent) {
             kPromisedRatio);
 }
 
+TEST(SharedHopTest, FramesOfLowPriorityLeaveRoomForNormalPriority) {
+  // Control and sensor data take 35% of the hop.
+  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 14
+    warmup_s = 6
+    robots = 12
+    bottleneck = [{name = "hop", rate_mbps = 12, queue_ms = 200}]
+    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}])"},
+                                       4, "sensor"),
+            kPromisedRatio);
+}
+
 TEST(SlowLinkTest, ControlIsOnTimeBesideSensorData) {
   constexpr std::string_view kLink = R"(
     duration_s = 20
@@ -185,6 +197,19 @@ TEST(SlowLinkTest, ControlIsOnTimeBesideSensorData) {
                                          10, "control"),
               kPromisedRatio);
   }
+}
+
+TEST(OverloadTest, EndOfDrainDoesNotAdmitLargeBatchesOfAllRobotsAtOnce) {
+  const double ratio = compute_mean_on_time_ratio({R"(
+    duration_s = 12
+    warmup_s = 4
+    robots = 6
+    traffic = [{name = "control", priority = "high", rate_pps = 50, size_bytes = 100},
+               {priority = "low", rate_pps = 90, burst = 10, lifetime_ms = 1000}]
+    bottleneck = [{name = "hop", rate_mbps = 1.5, queue_ms = 200}]
+    path = [{name = "a", delay_ms = 45, rate_mbps = 10, via = ["hop"]}])"},
+                                                  12, "control");
+  EXPECT_GE(ratio, 0.75);
 }
 
 }  // namespace

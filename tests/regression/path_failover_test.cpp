@@ -114,5 +114,80 @@ TEST(PathFailoverTest, IrregularSparseTrafficSurvivesPathDeath) {
   EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
 }
 
+TEST(PathFailoverTest, GrantRequestsOfIdleSurvivorAreNoFullBottleneck) {
+  const double refused_count =
+      compute_mean({R"(
+    duration_s = 6
+    robots = 12
+    traffic = [{priority = "high", rate_pps = 8.5, size_bytes = 300},
+               {direction = "down", priority = "high", rate_pps = 7.5, size_bytes = 160},
+               {priority = "low", rate_pps = 108, burst = 6}]
+    path = [{name = "a", delay_ms = 13, jitter_ms = 10, grant_interval_ms = 10, rate_mbps = 8},
+            {name = "b", delay_ms = 17, grant_request_ms = 20, rate_mbps = 15}]
+    event = [{at_s = 4, spread_s = 0.5, path = "a", state = "blackhole"},
+             {at_s = 0, path = "b", action = "set_priority", value = 2}])"},
+                   8, [](const Report& report) { return report.get_number("/refused"); });
+  // Half of the 1% that 12 robots may miss in 500 ms.
+  EXPECT_LE(refused_count, 0.005 * 12 * 62);
+}
+
+TEST(PathFailoverTest, LongLifetimeFollowsControlFromSlowPrimaryToStandby) {
+  EXPECT_GE(compute_mean_on_time_ratio({R"(
+    traffic = [{priority = "high", rate_pps = 50, size_bytes = 100},
+               {name = "sensor", rate_pps = 50, size_bytes = 600, lifetime_ms = 500}])",
+                                        kPrimaryAndStandby, "delay_ms = 200"},
+                                       3, "sensor"),
+            kPromisedRatio);
+}
+
+// The network and the frame rate of tests/e2e/test_video.py, which needs a longer lifetime.
+TEST(PathFailoverTest, PathDeathDamagesOnlyFramesInFlightAtDefaultLifetime) {
+  constexpr int kFrameCount = 300;
+  constexpr int kMaxIncompleteFrameCount = 4;
+  for (int seed = 211; seed < 251; ++seed) {
+    for (const std::string_view burst : {"burst = 6", "burst = [2, 10]"}) {
+      const Report report = simulate_parts({R"(
+        duration_s = 11
+        warmup_s = 1
+        path = [{name = "a", delay_ms = 15, jitter_ms = 5, rate_mbps = 8},
+                {name = "b", delay_ms = 35, jitter_ms = 5, rate_mbps = 8}]
+        event = [{at_s = 3.5, until_s = 7.5, path = "a", state = "blackhole"}]
+        [[traffic]]
+        name = "video"
+        priority = "low"
+        rate_pps = 180)",
+                                            burst},
+                                           seed);
+      const double complete_ratio = report.get_number("/traffic/video/complete_burst_ratio");
+      EXPECT_LT(kFrameCount * (1 - complete_ratio), kMaxIncompleteFrameCount + 0.5)
+          << seed << ", " << burst;
+    }
+  }
+}
+
+TEST(PathFailoverTest, LongLifetimeFollowsControlFromBarelyAdequatePrimaryToStandby) {
+  EXPECT_GE(compute_mean_on_time_ratio({R"(
+    duration_s = 14
+    warmup_s = 9
+    traffic = [{priority = "high", rate_pps = 50, size_bytes = 100},
+               {name = "sensor", rate_pps = 50, size_bytes = 600, lifetime_ms = 500}]
+    path = [{name = "a", delay_ms = 15, rate_mbps = 10}, {name = "b", delay_ms = 20, jitter_ms = 3, rate_mbps = 10}]
+    event = [{at_s = 0, path = "b", action = "set_priority", value = 1}, {at_s = 3, path = "a", delay_ms = 128}])"},
+                                       3, "sensor"),
+            kPromisedRatio);
+}
+
+// An operator refuses to start if its lease messages are slow. These commands have their priority
+// and lifetime, and make their path visible.
+TEST(PathFailoverTest, TakeoverLeavesSlowPrimaryWithoutTrafficOfShortLifetime) {
+  const Report report = simulate_parts({R"(
+    duration_s = 8
+    traffic = [{direction = "down", peer = "operator", priority = "high", rate_pps = 100, size_bytes = 1000, lifetime_ms = 500}]
+    path = [{name = "a", delay_ms = 160, rate_mbps = 10}, {name = "b", delay_ms = 20, rate_mbps = 10}]
+    event = [{at_s = 0, path = "b", action = "set_priority", value = 1}]
+    operator = [{name = "alice", delay_ms = 2, start_s = 2}])"});
+  EXPECT_GT(compute_standby_ratio(report), 2);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

@@ -100,6 +100,20 @@ TEST(PlannedMoveTest, LosesNothingOnPathsWithJitter) {
   }
 }
 
+TEST(PlannedMoveTest, BothEndsKeepReorderToleranceOfPath) {
+  const Report report = simulate_text(R"(duration_s = 12
+warmup_s = 6
+robots = 12
+gateways = 2
+path = [{name = "a", delay_ms = 45, reorder_percent = 30, reorder_ms = 14}]
+operator = [{name = "driver", start_s = 1000}]
+traffic = [{direction = "down", rate_pps = 150, size_bytes = 100}, {rate_pps = 150, size_bytes = 100}]
+event = [{at_s = 6, until_s = 8.5, gateway = 0, action = "drain"},
+         {at_s = 9, gateway = 1, action = "drain"}])");
+  EXPECT_GE(report.get_number("/takeovers/planned_moves"), 12);
+  EXPECT_EQ(report.get_value("/takeovers/accepted_and_lost"), 0);
+}
+
 TEST(PlannedMoveTest, NewConnectionDoesNotDeferDatagramsForJitter) {
   const Report report = simulate_text(R"(duration_s = 4.5
 warmup_s = 1
@@ -273,10 +287,12 @@ event = [{{at_s = 1, until_s = {}, gateway = 1, action = "drain"}},
 }
 
 TEST(PlannedMoveTest, OperatorGetsUnplannedResetIfNewGatewayCrashesBeforeItRelays) {
-  // The robot then returns to its first gateway, or takes a third one.
-  for (const std::string_view keys :
-       {"gateways = 2\nevent = [{at_s = 3, until_s = 3.3, gateway = 0, action = 'drain'}",
-        "gateways = 3\nevent = [{at_s = 3, gateway = 0, action = 'drain'}"}) {
+  // The robot then returns to its first gateway, or takes a third one. A restart of the first
+  // gateway during the move also interrupts the robot's first connection.
+  for (const auto& [keys, expected_count] :
+       {std::pair{"gateways = 2\nevent = [{at_s = 3, until_s = 3.3, gateway = 0, action = 'drain'}",
+                  3},
+        std::pair{"gateways = 3\nevent = [{at_s = 3, gateway = 0, action = 'drain'}", 2}}) {
     const Report report = simulate_text(fmt::format(R"(duration_s = 9
 warmup_s = 2
 path = [{{name = "lte", delay_ms = 20}}]
@@ -285,8 +301,76 @@ traffic = [{}]
 {}, {{at_s = 3.07, gateway = 1, action = "kill"}}])",
                                                     kDrivingTraffic, keys));
     EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 1) << keys;
-    EXPECT_EQ(report.get_value("/takeovers/unplanned_resets"), 2) << keys;
+    EXPECT_EQ(report.get_value("/takeovers/unplanned_resets"), expected_count) << keys;
   }
+}
+
+TEST(PlannedMoveTest, RobotGetsUnplannedResetIfOldGatewayCrashesDuringItsDrain) {
+  for (const int lifetime_ms : {150, 2000}) {
+    for (const std::string_view restart : {"", ", until_s = 3.4"}) {
+      const Report report = simulate_text(fmt::format(R"(duration_s = 6
+gateways = 2
+path = [{{name = "lte", delay_ms = 25}}]
+operator = [{{name = "driver", start_s = 1000}}]
+traffic = [{{direction = "down", rate_pps = 50}}, {{rate_pps = 50, lifetime_ms = {}}}]
+event = [{{at_s = 3, gateway = 0, action = "drain"}}, {{at_s = 3.06, gateway = 0, action = "kill"{}}}])",
+                                                      lifetime_ms, restart));
+      EXPECT_EQ(report.get_value("/takeovers/planned_moves"), 1) << lifetime_ms << restart;
+      EXPECT_EQ(report.get_value("/takeovers/unplanned_resets"), 1) << lifetime_ms << restart;
+    }
+  }
+}
+
+/// Checks the resets of 16 rolling restarts, and adds their lost datagrams to `loss_count`.
+void check_sparse_robot_moves(std::uint64_t& loss_count) {
+  const std::string text = R"(duration_s = 12
+robots = 40
+gateways = 2
+path = [{name = "fast", delay_ms = 35, jitter_ms = 5}, {name = "slow", delay_ms = 200}]
+operator = [{name = "driver", start_s = 1000}]
+traffic = [{priority = "high", direction = "down", rate_pps = 1, size_bytes = 1200}]
+event = [{at_s = 3, until_s = 7.5, gateway = 0, action = "drain"},
+         {at_s = 8, gateway = 1, action = "drain"}])";
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+    auto scenario = scenario::parse_scenario(text, "move.toml").value();
+    scenario.seed = seed;
+    const auto report = simulate_scenario(scenario, {.thread_count = 1}).value();
+    ASSERT_GT(report.at("takeovers").at("planned_moves"), 10);
+    ASSERT_EQ(report.at("takeovers").at("unplanned_resets"), 0);
+    const auto count = report.at("violations").at("planned_move_loss").get<std::uint64_t>();
+    ASSERT_EQ(checker::count_violations(report), count) << checker::format_summary(report);
+    loss_count += count;
+  }
+}
+
+TEST(PlannedMoveTest, SparseRobotWithSlowSecondPathGetsPlannedReset) {
+  std::uint64_t loss_count = 0;
+  check_sparse_robot_moves(loss_count);
+}
+
+TEST(PlannedMoveTest, SparseRobotWithSlowSecondPathLosesNothing) {
+  std::uint64_t loss_count = 0;
+  ASSERT_NO_FATAL_FAILURE(check_sparse_robot_moves(loss_count));
+  expect_known_issue("A datagram can be lost shortly after a planned move", loss_count == 0,
+                     fmt::format("{} lost", loss_count));
+}
+
+TEST(PlannedMoveTest, CrashDuringDrainIsReportedWithinOneSecond) {
+  const std::string text = R"(duration_s = 6
+gateways = 2
+path = [{name = "lte", delay_ms = 25}]
+traffic = [{rate_pps = 50, lifetime_ms = 2000}]
+event = [{at_s = 3, gateway = 0, action = "drain"}, {at_s = 3.06, gateway = 0, action = "kill"}])";
+  std::string listing;
+  ASSERT_TRUE(simulate_scenario(
+      scenario::parse_scenario(text, "move.toml").value(),
+      {.thread_count = 1, .listed_robot = 0, .listing_callback = [&](const std::string& lines) {
+         listing += lines;
+       }}));
+  const std::size_t offset = listing.find("robot 0: reset epoch=1");
+  ASSERT_NE(offset, std::string::npos);
+  const double reset_time_s = std::stod(listing.substr(listing.rfind('\n', offset) + 1));
+  EXPECT_LT(reset_time_s, 4.06);
 }
 
 /// Checks moves at several phases of `traffic`, which accompanies kDrivingTraffic.
@@ -437,6 +521,32 @@ TEST(PlannedMoveTest, NewGatewayRelaysDatagramsWithLittleTimeLeft) {
       "{at_s = 0, until_s = 3.9, gateway = 1, action = 'drain'}, "
       "{at_s = 4, gateway = 0, action = 'drain'}");
   EXPECT_LE(lost_count, baseline_count);
+}
+
+TEST(RelayAdmissionTest, FramesThatFitBehindMessagesAreRelayed) {
+  const Report report = simulate_text(R"(duration_s = 8
+warmup_s = 3
+robots = 2
+path = [{name = "a", delay_ms = 36, rate_mbps = 50}]
+operator = [{name = "driver", robots = [0, 2], delay_ms = 34, rate_mbps = 5}]
+traffic = [{peer = "operator", rate_pps = 120, burst = 3, size_bytes = 800},
+           {peer = "operator", rate_pps = 8, size_bytes = 12000, lifetime_ms = 1400}])");
+  EXPECT_EQ(report.get_value("/takeovers/accepted_and_lost"), 0);
+}
+
+TEST(LossyUplinkTest, CommandsFollowNoFalseAlarmToStandby) {
+  const Report report = simulate_text(R"(duration_s = 20
+warmup_s = 3
+robots = 10
+gateways = 2
+path = [{name = "a", delay_ms = 15, up = {loss_percent = 15}},
+        {name = "b", delay_ms = 25, up = {loss_percent = 15}}]
+operator = [{name = "driver", robots = [0, 10], delay_ms = 5}]
+traffic = [{direction = "down", peer = "operator", priority = "high", rate_pps = 50, size_bytes = 100},
+           {peer = "operator", rate_pps = 5, size_bytes = 300}])");
+  const double on_time_ratio = report.get_number("/takeovers/commands/on_time_ratio");
+  expect_known_issue("Heavy uplink loss interrupts commands", on_time_ratio == 1,
+                     fmt::format("the on-time ratio of commands is {}", on_time_ratio));
 }
 
 // It needs no move, but a move to a more distant gateway can start it.

@@ -78,6 +78,21 @@ event = [{at_s = 4, operator = "sue", action = "drain"}])");
   EXPECT_GT(std::stoi(gaps[0].substr(gaps[0].rfind('=') + 1)), 150) << gaps[0];
 }
 
+TEST(PreemptionTest, GapOfWaitingOperatorIncludesChannelsThatHolderDoesNotRead) {
+  std::stringstream listing = list_history(R"(duration_s = 6
+path = [{name = "lte", delay_ms = 10}]
+operator = [{name = "alice", delay_ms = 5}, {name = "bob", delay_ms = 5, start_s = 2}]
+traffic = [{peer = "gateway", rate_pps = 100}]
+event = [{at_s = 4, operator = "alice", action = "drain"}])");
+  int missed_count = 0;
+  for (std::string line; std::getline(listing, line);) {
+    if (line.find("operator 1: gap") != std::string::npos && std::stod(line) < 6) {
+      missed_count += std::stoi(line.substr(line.rfind('=') + 1));
+    }
+  }
+  EXPECT_GT(missed_count, 150);
+}
+
 TEST(PreemptionTest, CopyOfRequestDisplacesNoLongCommand) {
   // Some of these times lie between the gateway's answer and the grant.
   for (int time_ms = 1200; time_ms < 1500; time_ms += 20) {

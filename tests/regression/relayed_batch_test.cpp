@@ -19,6 +19,18 @@ traffic = [{peer = "operator", priority = "high", rate_pps = 40, size_bytes = 10
   EXPECT_EQ(report.get_value("/takeovers/uplink/on_time_ratio"), 1);
 }
 
+TEST(RelayedBatchTest, ReorderingOnLoadedOperatorLinkIsNoPolicer) {
+  const Report report = simulate_parts({R"(duration_s = 30
+warmup_s = 4
+robots = 12
+path = [{name = "lte", delay_ms = 20}]
+operator = [{name = "alice", delay_ms = 30, rate_mbps = 2, jitter_ms = 4, reorder_percent = 40, reorder_ms = 6}]
+traffic = [{peer = "operator", rate_pps = 50, size_bytes = 100},
+           {peer = "operator", direction = "down", rate_pps = 20, size_bytes = 100},
+           {peer = "operator", rate_pps = 150, burst = 5}])"});
+  EXPECT_GT(report.get_number("/takeovers/uplink/on_time_ratio"), 0.999);
+}
+
 struct FrameCounts {
   int whole_count = 0;
   int partial_count = 0;

@@ -192,6 +192,16 @@ TEST(OverloadTest, ShallowBackhaulDoesNotCollapse) {
   EXPECT_GE(report.get_number("/events/0/on_time_ratio"), 0.27);
 }
 
+TEST(OverloadTest, ShallowBackhaulIsSharedFairly) {
+  constexpr int kSeedCount = 10;
+  double index_sum = 0;
+  for (std::uint64_t seed = 101; seed < 101 + kSeedCount; ++seed) {
+    index_sum += Report{load_named("stress/shallow-backhaul", 20, seed)}.get_number("/jain_index");
+  }
+  // The shares deviate from their mean by at most a fifth.
+  EXPECT_GE(index_sum / kSeedCount, 0.96);
+}
+
 TEST(OverloadTest, BulkFlowDoesNotStarveRobots) {
   const Report report{load_stress("bulk-flow", 8)};
   expect_orderly_overload(report);

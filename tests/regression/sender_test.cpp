@@ -126,6 +126,23 @@ TEST(SharedQueueTest, RobotsWithTwoPathsThroughOneCellGetEqualShares) {
   EXPECT_GE(index_sum / kSeedCount, 0.98);
 }
 
+TEST(SharedQueueTest, RobotsWithOnlyVideoOnTwoPathsThroughOneCellGetEqualSharesInEveryRun) {
+  constexpr std::string_view kScenario = R"(
+    duration_s = 25
+    warmup_s = 10
+    robots = 16
+    bottleneck = [{name = "cell", rate_mbps = 18, queue_ms = 300}]
+    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["cell"]},
+            {name = "b", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["cell"]}])";
+  // Few seeds fail, so the first one that does ends a long series.
+  double index = 1;
+  for (int seed = 273; seed < 373 && index >= 0.98; ++seed) {
+    index = simulate_parts({kVideoTraffic, kScenario}, seed).get_number("/jain_index");
+  }
+  expect_known_issue("Shares of an overloaded hop are sometimes uneven", index >= 0.98,
+                     fmt::format("Jain's index is {:.3f}", index));
+}
+
 TEST(SharedQueueTest, FailoverOntoFullBackhaulKeepsControlOnTime) {
   // The backhaul is full at 36% of the traffic.
   const double ratio = compute_mean_on_time_ratio({kVideoTraffic, R"(
@@ -287,8 +304,6 @@ TEST(DrivenRobotTest, DefaultLeaseKeepsVideoOnOverloadedBackhaul) {
     bottleneck = [{name = "backhaul", rate_mbps = 60, queue_ms = 100}]
     path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 20, via = ["backhaul"]}]
     event = [{at_s = 2, bottleneck = "backhaul", rate_mbps = 24}])";
-  // One seed in four has a collapse of a few frames, so the limits apply to the median and the
-  // mean.
   constexpr int kSeedCount = 25;
   int on_time_count = 0;
   double ratio_sum = 0;
@@ -301,6 +316,9 @@ TEST(DrivenRobotTest, DefaultLeaseKeepsVideoOnOverloadedBackhaul) {
   }
   EXPECT_GT(on_time_count, kSeedCount / 2);
   EXPECT_GE(ratio_sum / kSeedCount, 0.97);
+  expect_known_issue("Shares of an overloaded hop are sometimes uneven",
+                     on_time_count == kSeedCount,
+                     fmt::format("{} of {} seeds have 98%", on_time_count, kSeedCount));
 }
 
 TEST(DrivenRobotTest, ControlHasMedianLatencyOfFastestPath) {

@@ -266,5 +266,16 @@ TEST_P(ReorderPolicyTest, DiscardPassesEveryKnownSequenceNumber) {
   EXPECT_EQ(buffer.get_next_timeout(), kNever);
 }
 
+TEST(ReorderMarginTest, DatagramWithLittleSlackWaitsBrieflyForItsPredecessor) {
+  for (const auto& [slack, wait] : {std::pair{8ms, 4ms}, {18ms, 12ms}, {60ms, 52ms}}) {
+    Reader reader;
+    reader.insert_packet({.sequence = 1, .deadline = kStart + slack});
+    reader.advance_to(kStart + wait - 1us);
+    EXPECT_TRUE(reader.delivered.empty());
+    reader.advance_to(kStart + wait);
+    EXPECT_THAT(reader.delivered, ElementsAre(1));
+  }
+}
+
 }  // namespace
 }  // namespace mpdgram::reorder

@@ -68,7 +68,7 @@ TEST_F(SendQueueTest, BatchPassesNoEarlierOneOfItsSubchannel) {
   push_batch(1, {.channel = 1, .priority = Priority::low, .subchannel = 1});
   push_batch(2, {.channel = 1, .priority = Priority::low, .lifetime = kMaxLifetime});
   push_batch(3, kControl);
-  EXPECT_EQ(queue.find_channel(kSensor)->get_preemption_time(), kNever);
+  EXPECT_EQ(queue.find_channel(kSensor)->get_preemption_time(), TimePoint{kDefaultLifetime});
   EXPECT_EQ(queue.find_channel(kControl)->get_oldest_batch().next_send_id, 2U);
   EXPECT_EQ(queue.find_channel(kControl)->get_preemption_time(), TimePoint{kDefaultLifetime / 3});
   EXPECT_THAT(pop_all(), ElementsAre(2U, 3U, 0U, 1U));
@@ -78,7 +78,7 @@ TEST_F(SendQueueTest, LowerPriorityIsNotOfferedWhileItsChannelWaits) {
   push_batch(0, kControl);
   push_batch(1, {.channel = 1});
   EXPECT_EQ(queue.list_next_channels().size(), 1U);
-  EXPECT_EQ(get_next_channel().get_preemption_time(), kNever);
+  EXPECT_EQ(get_next_channel().get_preemption_time(), TimePoint{kDefaultLifetime});
 }
 
 TEST_F(SendQueueTest, OnlyAnotherPriorityComesBetweenDatagramsOfBatch) {

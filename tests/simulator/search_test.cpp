@@ -162,6 +162,10 @@ TEST(SearchSeedTest, RefusalsEndAfterEpisodeOfJitter) {
   expect_known_issue("Refusals outlast a dip of a shared hop", failures.empty(), failures);
 }
 
+TEST(SearchSeedTest, FullRateReturnsAfterCrossTrafficFilledSharedHop) {
+  EXPECT_EQ(simulate_generated_scenario(96'000'435, false).failure, "");
+}
+
 TEST(SearchSeedTest, SeveralPolicersKeepCapacityAndGuarantee) {
   const std::string failures = simulate_generated_scenario(3'100'143, false).failure +
                                simulate_generated_scenario(3'500'012, false).failure;
@@ -170,9 +174,24 @@ TEST(SearchSeedTest, SeveralPolicersKeepCapacityAndGuarantee) {
 }
 
 TEST(SearchSeedTest, NothingIsLostShortlyAfterPlannedMove) {
-  const std::string failures = find_failure_with_operators(5'800'104);
+  expect_no_failures_with_operators({5'800'104, 9'300'116, 71'000'944, 71'000'952});
+}
+
+TEST(SearchSeedTest, NothingIsLostAfterPlannedMoveOnTwoPathsWithLittleSlack) {
+  std::string failures;
+  for (const std::uint64_t seed : {74'000'368, 74'001'732, 74'002'176, 74'002'360}) {
+    failures += find_failure_with_operators(seed);
+  }
   expect_known_issue("A datagram can be lost shortly after a planned move", failures.empty(),
                      failures);
+}
+
+TEST(SearchSeedTest, ExpiredMessageBehindLeaseMessagesHasItsOutcomeInTime) {
+  expect_no_failures_with_operators({61'001'814, 61'002'906});
+}
+
+TEST(SearchSeedTest, InheritedPolicerRefusesNoRelayedDatagram) {
+  expect_no_failures_with_operators({71'001'840});
 }
 
 TEST(SearchSeedTest, HoldLeavesSecondLegItsTime) {
@@ -187,8 +206,20 @@ TEST(SearchSeedTest, RateThatJitterHasDistortedLosesNothingAfterMove) {
   expect_no_failures_with_operators({4'000'140, 41'001'964});
 }
 
-TEST(SearchSeedTest, EndOfOldDownlinkMayPrecedeConnectedOfNewGateway) {
-  expect_no_failures_with_operators({52'000'168, 52'001'796});
+TEST(SearchSeedTest, EndOfOldDownlinkFollowsConnectedOfNewGateway) {
+  expect_no_failures_with_operators({52'000'168});
+}
+
+TEST(SearchSeedTest, PlannedMoveRefusesNoDatagramThatCouldWait) {
+  expect_no_failures_with_operators({52'001'796});
+}
+
+TEST(SearchSeedTest, PlannedMoveRefusesNoDownlinkDatagramThatCouldWait) {
+  const std::string failure = find_failure_with_operators(910'904);
+  ASSERT_TRUE(failure.empty() || failure.find("needlessly refused") != std::string::npos)
+      << failure;
+  expect_known_issue("A planned move can refuse a datagram that could have waited", failure.empty(),
+                     failure);
 }
 
 TEST(SearchSeedTest, LifetimeFromNearerGatewayKeepsQueueOfMessageShort) {

@@ -1,3 +1,4 @@
+#include "base/command_range.h"
 #include "takeover/lease/lease_server.h"
 #include "takeover/offline_robot.h"
 #include "takeover/operator/command_tracker.h"
@@ -45,6 +46,25 @@ class CommandGapTest : public testing::Test {
   Link link{robot.get_endpoint(), "g"};
   CommandTracker tracker{kHolderSession};
 };
+
+TEST_F(CommandGapTest, LogsNoGapForCommandsThatPreviousProcessMayHaveGot) {
+  // The first request may have been sent before this process started.
+  for (const std::uint64_t command_count : {10U, 20U, 30U}) {
+    LeaseRequest request{.session = kHolderSession, .action = LeaseAction::renew, .name = "alice"};
+    request.command_count = request.state.expired_command_count = command_count;
+    receive_message(encode_control_message(request));
+    now += kAgeBound;
+  }
+  LogBatch batch;
+  ASSERT_TRUE(robot.get_core().poll_log_batch(now + 1s, batch));
+  std::vector<std::pair<SequenceNumber, std::uint64_t>> gaps;
+  for (const EventRecord& record : batch.events) {
+    if (const auto commands = decode_settled_commands(record)) {
+      gaps.emplace_back(commands->first_sequence, commands->count);
+    }
+  }
+  EXPECT_THAT(gaps, ElementsAre(testing::Pair(get_command_sequence(kHolderSession, 20), 10U)));
+}
 
 TEST_F(CommandGapTest, GapDoesNotStandForCommandThatIsSentAfterIt) {
   receive_message(send_command());

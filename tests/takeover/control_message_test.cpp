@@ -223,6 +223,23 @@ TEST_F(DeferredMessageTest, BecomesGapBeforeLaterDatagramOfItsChannel) {
   EXPECT_EQ(receive_message(), std::nullopt);
 }
 
+TEST_F(DeferredMessageTest, NextTakeoverRepeatsNoPositionWhileStreamIsAheadOfRobot) {
+  receiver.handle_reset({1, {ResetReason::drained, true}});
+  EXPECT_EQ(receive_part(2, 0, 0), 0);
+  EXPECT_EQ(receiver.get_raised_epoch(), 0);
+  EXPECT_EQ(receive_message(), 1);
+  const auto get_position = [](const RelayReceiver& stream) {
+    return std::pair{stream.get_stream_epoch(), stream.get_stream_sequence()};
+  };
+  RelayReceiver successor{receiver.get_raised_epoch()};
+  EXPECT_TRUE(successor.handle_datagram({.epoch = 2, .sequence = 1}, {}, kNever));
+  EXPECT_GT(get_position(successor), get_position(receiver));
+
+  EXPECT_TRUE(receive_part(2, 1, kControlChannel));
+  EXPECT_EQ(receiver.get_raised_epoch(), 0);
+  EXPECT_EQ(receive_part(2, 2, 0), 2);
+}
+
 TEST_F(DeferredMessageTest, ArrivesInNextEpochAfterPlannedMove) {
   const Reset reset{ResetReason::drained, true};
   receiver.handle_reset({1, reset});

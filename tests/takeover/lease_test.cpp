@@ -1,5 +1,7 @@
 #include "takeover/lease/lease.h"
 
+#include "takeover/lease/lease_server.h"
+#include "takeover/offline_robot.h"
 #include "takeover/operator/lease_client.h"
 #include "takeover/support.h"
 
@@ -82,7 +84,7 @@ TEST_F(LeaseTest, PreemptionOutlastsSupervisor) {
   EXPECT_EQ(apply_request(1s, kAliceRenewal), "");
   EXPECT_EQ(apply_request(1s, kAliceRequest, 0), "");
   EXPECT_EQ(lease.get_status(kStart + 1s).operator_name, "supervisor-1");
-  EXPECT_EQ(lease.get_stored_grant(), std::nullopt);
+  EXPECT_EQ(lease.get_stored_grant(kStart), std::nullopt);
 }
 
 TEST_F(LeaseTest, RenewsExpiredLeaseUnlessAnotherSessionHasHeldIt) {
@@ -102,7 +104,7 @@ TEST_F(LeaseTest, LatestHolderComesFirstAfterOutageOfRobot) {
 TEST_F(LeaseTest, NextProcessContinuesOnlyLatestGrant) {
   apply_request(0s, kAliceRequest);
   apply_request(1s, kSupervisorRequest);
-  const StoredGrant grant = lease.get_stored_grant().value();
+  const StoredGrant grant = lease.get_stored_grant(kStart).value();
   lease = {kIdentity, 3s};
   EXPECT_EQ(apply_request(2s, kAliceRenewal), "");
   lease.restore_grant(kStart + 2s, grant);
@@ -111,9 +113,17 @@ TEST_F(LeaseTest, NextProcessContinuesOnlyLatestGrant) {
   EXPECT_EQ(apply_request(9s, kAliceRenewal), "");
 }
 
+TEST_F(LeaseTest, NextProcessDoesNotReviveLeaseWithinRoundingOfExpiry) {
+  apply_request(1ms, kAliceRequest);
+  const StoredGrant grant = lease.get_stored_grant(kStart + 3010ms).value();
+  lease = {kIdentity, 3s};
+  lease.restore_grant(kStart + 3020ms, grant);
+  EXPECT_FALSE(lease.is_held(kStart + 3020ms));
+}
+
 TEST_F(LeaseTest, NextProcessDoesNotProlongLease) {
   apply_request(0s, kAliceRequest);
-  const StoredGrant grant = lease.get_stored_grant().value();
+  const StoredGrant grant = lease.get_stored_grant(kStart).value();
   lease = {kIdentity, 3s};
   lease.restore_grant(kStart + 2s, grant);
   EXPECT_TRUE(lease.is_held(kStart + 3s - 1ns));
@@ -190,6 +200,88 @@ TEST(LeaseViewTest, ReportsEachChangeOfSessionOnce) {
   EXPECT_THAT(holders, ElementsAre("alice", "alice", "bob", ""));
 }
 
+class LeaseEndTest : public LeaseTest {
+ protected:
+  /// Shows the view the status at `kStart + time`, whose stated send time is `error` too early.
+  void show_status(Duration time, Duration error = {}) {
+    LeaseStatus status = lease.get_status(kStart + time);
+    status.session = withholds_session ? SessionId{} : status.session;
+    view.apply_status(kStart + time - error, status);
+  }
+
+  bool withholds_session = false;
+  std::vector<std::string> details;
+  FakeHost host;
+  LeaseView view{host, "r1", [](const LeaseChange& /*change*/) {},
+                 [this](const EventRecord& record) { details.push_back(record.detail); }};
+};
+
+TEST_F(LeaseEndTest, ExpiryWithinRoundingOfRemainingTimeIsNoRelease) {
+  apply_request(0s, kAliceRequest);
+  show_status(900us);
+  show_status(3s);
+  EXPECT_THAT(details, ElementsAre("acquired", "expired"));
+}
+
+TEST_F(LeaseEndTest, ExpiryWithEarlySendTimeIsNoRelease) {
+  apply_request(0s, kAliceRequest);
+  show_status(0s);
+  show_status(3s, 200ms);
+  EXPECT_THAT(details, ElementsAre("acquired", "expired"));
+}
+
+TEST_F(LeaseEndTest, ExpiryIsNoReleaseIfNextOperatorAcquiresAtOnce) {
+  apply_request(0s, kAliceRequest);
+  show_status(0s);
+  apply_request(3s, kBobRequest);
+  show_status(3s, 20ms);
+  EXPECT_THAT(details, ElementsAre("acquired", "expired", "acquired"));
+}
+
+TEST_F(LeaseEndTest, WaitingOperatorDistinguishesExpiryFromRelease) {
+  withholds_session = true;
+  apply_request(0s, kAliceRequest);
+  show_status(0s);
+  show_status(3s, 20ms);
+  apply_request(4s, kBobRequest);
+  show_status(4s);
+  apply_request(5s, make_request(2, "bob", LeaseAction::release));
+  show_status(5s);
+  EXPECT_THAT(details, ElementsAre("acquired", "expired", "acquired", "released"));
+}
+
+TEST_F(LeaseEndTest, ReleaseAndPreemptionJustBeforeExpiryAreNoExpiry) {
+  apply_request(0s, kAliceRequest);
+  show_status(0s);
+  apply_request(3s - 1ms, kAliceRelease);
+  show_status(3s - 1ms);
+  apply_request(4s, kBobRequest);
+  show_status(4s);
+  apply_request(7s - 1ms, kSupervisorRequest);
+  show_status(7s - 1ms);
+  EXPECT_THAT(details, ElementsAre("acquired", "released", "acquired", "preempted", "acquired"));
+}
+
+TEST(LeaseServerTest, ReportsExpiryWhileNoProcessRanOnce) {
+  TimePoint now = kStart;
+  OfflineRobot robot{now};
+  FakeHost host;
+  std::optional stored_grant{StoredGrant{kAliceRequest.session, "alice", false, now + 3s}};
+  const auto run_process = [&] {
+    LeaseServer server{{.previous_grant = stored_grant,
+                        .store_grant = [&](const auto& grant) { stored_grant = grant; }},
+                       robot.get_endpoint(),
+                       host};
+    server.handle_tick(now);
+    return std::exchange(host.log, {});
+  };
+
+  EXPECT_EQ(run_process(), "robot: operator alice acquired the lease\n");
+  now += 4s;
+  EXPECT_EQ(run_process(), "robot: operator alice lost the lease, which expired\n");
+  EXPECT_EQ(run_process(), "");
+}
+
 class LeaseClientTest : public testing::Test {
  protected:
   FakeHost host;
@@ -240,6 +332,23 @@ TEST_F(LeaseClientTest, FailsIfLeasePassesToAnotherOperator) {
   client.handle_status(kStart + 9s, kStart + 9s, kHeldByBob);
   EXPECT_TRUE(client.is_finished());
   EXPECT_THAT(get_error(client.get_result()), HasSubstr("passed to operator bob"));
+}
+
+TEST_F(LeaseClientTest, ReportsRenameIfGatewayWithholdsSessionOfSameGrant) {
+  LeaseStatus status = kHeldByAlice;
+  client.handle_status(kStart, kStart, status);
+  status.session = {};
+  client.handle_status(kStart, kStart, status);
+  EXPECT_THAT(get_error(client.get_result()), HasSubstr("a gateway has another name"));
+}
+
+TEST_F(LeaseClientTest, ReportsNoRenameForLaterGrantToSameName) {
+  LeaseStatus status = kHeldByAlice;
+  client.handle_status(kStart, kStart, status);
+  status.session = {};
+  ++status.term;
+  client.handle_status(kStart + 9s, kStart + 9s, status);
+  EXPECT_THAT(get_error(client.get_result()), HasSubstr("passed to operator alice"));
 }
 
 TEST_F(LeaseClientTest, FailsIfSupervisorHasComeAndGone) {

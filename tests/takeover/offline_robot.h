@@ -35,6 +35,7 @@ class OfflineRobot {
         endpoint_(api::make_robot_adapter(*core_, paths_, std::make_unique<OfflineDriver>(now))) {}
 
   [[nodiscard]] api::InternalRobot& get_endpoint() { return *endpoint_; }
+  [[nodiscard]] robot::RobotCore& get_core() { return *core_; }
 
  private:
   SeededRandomSource random_{1};

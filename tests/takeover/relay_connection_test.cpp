@@ -34,6 +34,20 @@ TEST_F(RelayTest, SendsNothingToArrivingRobotBeforeItsFirstStatus) {
   EXPECT_TRUE(robot_relay.is_channel_open(kRobot, 1));
 }
 
+TEST_F(RelayTest, OpensChannelsOfRobotThatRestartsWithoutLeaseRecord) {
+  // The operator has not yet noticed the silence, and the new process sends no status.
+  LeaseRequest request = make_renewal();
+  request.is_command_route = false;
+  request.state.has_exempt_channels = false;
+  receive_message(kAlice, request);
+  robot_side.has_previous_downlink = false;
+  handle_event({kRobot, 2, Connected{}});
+  EXPECT_TRUE(robot_relay.is_channel_open(kRobot, 1));
+  robot_side.now += 100ms;
+  receive_message(kAlice, request);
+  EXPECT_TRUE(robot_relay.is_channel_open(kRobot, 1));
+}
+
 TEST_F(RelayTest, RelaysDatagramsThatPrecedeFirstStatusOnlyIfItNamesTheSession) {
   for (const bool is_selected_robot : {false, true}) {
     handle_event({kRobot, is_selected_robot ? 3U : 2U, Connected{}});

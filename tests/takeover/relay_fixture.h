@@ -51,6 +51,9 @@ class FakeGateway : public api::InternalGateway {
  public:
   void list_readable_peers(std::vector<PeerId>& /*peers*/) const override {}
   [[nodiscard]] bool has_standby(PeerId robot) const override { return robot == standby_robot; }
+  [[nodiscard]] bool may_have_previous_downlink(PeerId /*robot*/) const override {
+    return has_previous_downlink;
+  }
   [[nodiscard]] bool has_left(PeerId robot) const override { return robot == departed_robot; }
   [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
     return robot == backlogged_robot;
@@ -131,6 +134,7 @@ class FakeGateway : public api::InternalGateway {
   std::vector<std::size_t> batch_sizes;
   std::vector<RelayedRange> relayed_ranges;
   bool is_refusing = false;
+  bool has_previous_downlink = true;
   std::optional<PeerId> standby_robot;
   std::vector<ChannelId> read_channels;
   std::optional<PeerId> departed_robot;

@@ -82,6 +82,33 @@ TEST_P(OutcomeTest, TailLossBecomesGapAfterOutcomesHaveTimedOut) {
   EXPECT_THAT(receiver.get_events<Gap>(), testing::ElementsAre(Gap{0, 3}));
 }
 
+// The path recovers through the sender's answer to a probe, because its own probes are lost.
+TEST_P(OutcomeTest, FirstDatagramAfterOutageDoesNotWaitForExpiredOnes) {
+  constexpr Load kLoad{.payload_size = 100, .lifetime = kMaxLifetime};
+  const auto offer_both_loads = [&](Duration duration) {
+    for (const TrueTime end_time = now + duration; now < end_time; advance_time(kLoad.interval)) {
+      send_batch(sender, kLoad);
+      send_batch(receiver);
+    }
+  };
+  offer_both_loads(1s);
+  set_loss_ratio(0, 1);
+  set_loss_ratio(1, 1);
+  offer_both_loads(3s);
+  set_loss_ratio(0, 0);
+  set_loss_ratio(1, 0);
+  filter = [this](const Host& host, path::OutgoingPacket& packet) {
+    packet.options.delivery_report = {};  // These are rare, and their answers have progress.
+    return &host != &sender || !packet.options.feedback || !packet.options.feedback->is_probe;
+  };
+  sender.accepted_ids.clear();
+  const std::size_t previous_count = receiver.deliveries.size();
+  offer_both_loads(1500ms);
+  advance_time(100ms);
+  ASSERT_GT(sender.accepted_ids.size(), 10U);
+  EXPECT_EQ(receiver.deliveries.size() - previous_count, sender.accepted_ids.size());
+}
+
 TEST_P(OutcomeTest, EveryDeliveryIsConfirmedDespiteHeavyLoss) {
   set_loss_ratio(0, 0.3);
   set_loss_ratio(1, 0.3);

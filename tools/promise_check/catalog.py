@@ -11,9 +11,11 @@ from typing import Any
 from . import (control_checks, delivery_checks, move_checks, outcome_checks, relay_checks,
                timing_checks)
 from .history import History, is_operator
+from .log_reader import DELIVERED
 from .plan import LEASED_ROBOT, SUPERVISOR
 
 Mutation = Callable[[History], History]
+MAX_LEASE_MESSAGE_SIZE = 500
 
 
 def repeat_record(list_name: str) -> Mutation:
@@ -85,6 +87,16 @@ def deny_delivered_commands(history: History) -> History:
         (outcome.node, outcome.sequence): "not_delivered" for outcome in outcomes})
 
 
+def deny_relayed_datagrams(history: History) -> History:
+    """Cover the leased robot's delivered datagrams, because a run may have no unconfirmed one."""
+    positions = [(stream, sequence) for stream, sequence in history.get_logged_positions(DELIVERED)
+                 if stream.robot == LEASED_ROBOT and stream.is_uplink]
+    return replace(
+        history, resolutions=dict.fromkeys(positions, "not_delivered"),
+        relayed_datagrams={(stream.epoch, sequence) for stream, sequence in positions},
+        packets=[packet for packet in history.packets if packet.end > MAX_LEASE_MESSAGE_SIZE])
+
+
 SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     delivery_checks.check_no_duplicate: repeat_record("deliveries"),
     delivery_checks.check_integrity:
@@ -117,6 +129,7 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     relay_checks.check_relayed_batch_flags:
         change_field("deliveries", "batch_flags", lambda _: [False, False]),
     relay_checks.check_reconciled_commands: deny_delivered_commands,
+    relay_checks.check_reconciled_relayed_datagrams: deny_relayed_datagrams,
     relay_checks.check_operator_event_order:
         change_field("outcomes", "epoch", lambda outcome: outcome.epoch - 1),
     outcome_checks.check_one_outcome: remove_records("outcomes", lambda item: item.sequence == 0),

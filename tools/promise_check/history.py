@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from . import log_reader, records
-from .plan import NODES, Plan, Role
+from .plan import LEASED_ROBOT, NODES, Plan, Role
 
 
 class Stream(NamedTuple):
@@ -56,6 +56,7 @@ class History:
     events: list[records.ConnectionEvent]
     packets: list[records.DataPacket]
     faults: list[records.AppliedFault]
+    scheduling_delays: list[records.SchedulingDelay]
     exits: list[records.ProcessExit]
     client_kills: list[records.ClientKill]
     log_entries: set[log_reader.LogEntry]
@@ -95,6 +96,11 @@ class History:
                        for entry in self.log_entries}
         return {(Stream(connection.robot, connection.epoch, packet.is_uplink), packet.sequence)
                 for packet in self.packets if (connection := connections.get(packet.connection_id))}
+
+    @cached_property
+    def relayed_positions(self) -> set[Position]:
+        return {(Stream(LEASED_ROBOT, epoch, True), sequence)
+                for epoch, sequence in self.relayed_datagrams}
 
     @cached_property
     def killed_launch_ids(self) -> set[int]:
@@ -150,5 +156,6 @@ def load_history(binary: Path, plan: Plan) -> History:
     return History(
         plan, groups[records.Offer], groups[records.SendResult], groups[records.Delivery],
         groups[records.Gap], groups[records.Outcome], groups[records.ConnectionEvent],
-        groups[records.DataPacket], groups[records.AppliedFault], groups[records.ProcessExit],
-        groups[records.ClientKill], log_entries, relayed_datagrams, *run_reconcile(binary))
+        groups[records.DataPacket], groups[records.AppliedFault], groups[records.SchedulingDelay],
+        groups[records.ProcessExit], groups[records.ClientKill], log_entries, relayed_datagrams,
+        *run_reconcile(binary))

@@ -6,6 +6,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 from signal import Signals
@@ -13,9 +14,18 @@ from signal import Signals
 from .daemon_config import make_daemon_arguments
 from .plan import SUPERVISOR, Fault, FaultKind, Node, Plan, Role
 from .records import AppliedFault, ClientKill, ProcessExit, Recorder
+from .scheduling import record_scheduling_delays
 
 PROCESS_TIMEOUT_S = 30
 LAUNCH_IDS_PER_NODE = 10000
+
+
+def copy_live_file(source: str, destination: str) -> None:
+    """Read once, up to the initial size, because a segment's padding may become a commit."""
+    size = Path(source).stat().st_size
+    with open(source, "rb", buffering=0) as file:
+        Path(destination).write_bytes(file.read(size))
+    shutil.copystat(source, destination)
 
 
 class Injector:
@@ -39,7 +49,7 @@ class Injector:
         self._wait_until(self._plan.restart_start_time)
         if self._node.is_daemon:
             self._wait_for_daemon_start()
-        shutil.copytree(self._state_directory, self._backup_directory,
+        shutil.copytree(self._state_directory, self._backup_directory, copy_function=copy_live_file,
                         ignore=shutil.ignore_patterns("*.sock", "*.tmp", "*.new"))
         for fault in self._plan.faults[self._node.name]:
             self._wait_until(fault.start_time)
@@ -141,7 +151,11 @@ class Injector:
         self._launch_id = next(self._launch_ids)
         if not self._node.is_daemon:
             return self._start_child("library", self._launch_id)
-        return self._start_process(str(self._binary), *make_daemon_arguments(self._node))
+        process = self._start_process(str(self._binary), *make_daemon_arguments(self._node))
+        if self._node.has_udp_channels() and self._node.role != Role.OPERATOR:
+            threading.Thread(target=record_scheduling_delays,
+                             args=(process, self._node.name, self._launch_id)).start()
+        return process
 
     def _start_child(self, kind: str, launch_id: int) -> "subprocess.Popen[bytes]":
         process = self._start_process(sys.executable, "-m", f"{__package__}.child", kind,

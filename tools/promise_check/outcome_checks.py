@@ -1,18 +1,20 @@
 """Safety checks of outcomes, logs and resets. Each yields its violations."""
 
-from collections import Counter
+import math
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from . import log_reader, records
 from .delivery_checks import find_repetitions
-from .history import (History, Position, Stream, get_incoming_stream, get_outgoing_stream,
-                      is_operator, sees_whole_connections)
+from .history import (History, get_incoming_stream, get_outgoing_stream, is_operator,
+                      sees_whole_connections)
 from .plan import CHANNELS, LEASED_ROBOT, NODES
 
 MAX_READ_DELAY_S = 0.05  # Of an application that is running.
 READ_TIMEOUT_S = 1.25 - MAX_READ_DELAY_S  # A daemon waits 1.25 s for a read.
-MAX_OVERDUE_SEND_COUNT = 3  # Send calls in which a daemon is paused or preempted past a deadline.
-MAX_SEND_CALL_S = 0.015  # Of a daemon that is not paused.
+MAX_OVERDUE_SEND_COUNT = 3  # Send calls that a pause or an unmeasured delay makes late.
+MAX_SEND_CALL_S = 0.015  # Of a daemon that is not paused. Covers delays that go unmeasured.
+MAX_SEND_CPU_TIME_S = 0.001
 
 
 def check_one_outcome(history: History) -> Iterator[str]:
@@ -97,6 +99,22 @@ def get_pause_duration(history: History, delivery: records.Delivery) -> float:
                 < delivery.time + MAX_READ_DELAY_S), default=0.0)
 
 
+def get_max_call_duration(history: History, delivery: records.Delivery) -> float:
+    """Return the time between the send calls that one thread made before and after `delivery`."""
+    next_time = min(
+        (other.time for other in history.deliveries if other.time > delivery.time
+         and other.node == delivery.node and other.robot == delivery.robot),
+        default=math.inf)
+    return next_time - delivery.earliest_time + MAX_SEND_CPU_TIME_S
+
+
+def get_scheduling_delay(history: History, node: str, time: float) -> float:
+    """Return for how long a thread of `node` can have waited for a core next to `time`."""
+    return sum(delay.duration_s for delay in history.scheduling_delays if delay.node == node
+               and delay.start_time - delay.duration_s - MAX_SEND_CALL_S < time
+               < delay.end_time + MAX_SEND_CALL_S)
+
+
 def check_log_is_complete(history: History) -> Iterator[str]:
     """A process that exits in order, and whose disk worked, has logged all of its deliveries."""
     streams = set()
@@ -106,6 +124,9 @@ def check_log_is_complete(history: History) -> Iterator[str]:
                 event.node, "FULL_DISK", event.time, process_exit.time):
             streams.add(stream)
     logged = history.get_logged_positions(log_reader.DELIVERED)
+    send_calls = defaultdict(list)
+    for delivery in history.deliveries:
+        send_calls[delivery.node, delivery.time].append(delivery)
     overdue_sends = set()
     for position in history.deliveries_by_position.keys() - logged:
         delivery = history.deliveries_by_position[position]
@@ -113,30 +134,20 @@ def check_log_is_complete(history: History) -> Iterator[str]:
             continue
         if NODES[delivery.node].has_udp_channels():
             pause_s = get_pause_duration(history, delivery)
-            remaining_s = CHANNELS[delivery.channel].lifetime_s - delivery.age_bound_s
             if pause_s > READ_TIMEOUT_S:
                 continue  # The daemon cannot tell whether the read was in time.
-            if remaining_s < pause_s + MAX_SEND_CALL_S:
+            # Nor can it if the first deadline of a send call passes during that call.
+            remaining_s = min(CHANNELS[other.channel].lifetime_s - other.age_bound_s
+                              for other in send_calls[delivery.node, delivery.time])
+            max_call_s = get_max_call_duration(history, delivery)
+            delay_s = get_scheduling_delay(history, delivery.node, delivery.time)
+            if remaining_s < min(max_call_s, delay_s + MAX_SEND_CPU_TIME_S):
+                continue
+            if remaining_s < min(max_call_s, pause_s + delay_s + MAX_SEND_CALL_S):
                 overdue_sends.add((delivery.node, delivery.time))
                 if len(overdue_sends) <= MAX_OVERDUE_SEND_COUNT:
                     continue
         yield f"{position} was delivered, and not logged"
-
-
-def get_relayed_resolutions(history: History) -> dict[Position, list[str]]:
-    """Return what an operator's log may decide, given what its application has read."""
-    # A killed robot leaves no outcome, which alone identifies the payload.
-    resolutions = {
-        (Stream(LEASED_ROBOT, epoch, True), sequence): ["delivered", "not_delivered"]
-        for epoch, sequence in history.relayed_datagrams}
-    read_ids = {entry.payload_id for entry in history.deliveries if is_operator(entry.node)}
-    for outcome in history.outcomes:
-        position = (get_outgoing_stream(outcome), outcome.sequence or 0)
-        result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
-        if result and outcome.outcome == "unknown" and position in resolutions:
-            resolutions[position] = [
-                "delivered" if result.payload_id in read_ids else "not_delivered"]
-    return resolutions
 
 
 def check_reconcile(history: History) -> Iterator[str]:
@@ -148,7 +159,6 @@ def check_reconcile(history: History) -> Iterator[str]:
     sent, acknowledged = (
         {(get_outgoing_stream(entry.connection), entry.sequence) for entry in history.log_entries
          if entry.kind == kind} for kind in (log_reader.SENT, log_reader.ACKNOWLEDGED))
-    relayed_resolutions = get_relayed_resolutions(history)
     for position in ((sent | delivered) - acknowledged) | history.resolutions.keys():
         stream, sequence = position
         expected = "indeterminate"
@@ -157,8 +167,9 @@ def check_reconcile(history: History) -> Iterator[str]:
         elif position in gaps or sequence >= end_sequences.get(stream, sequence + 1):
             expected = "not_delivered"
         resolution = history.resolutions.get(position)
-        if expected == "indeterminate" and resolution in relayed_resolutions.get(position, ()):
-            expected = str(resolution)
+        if (expected == "indeterminate" and position in history.relayed_positions
+                and resolution in ("delivered", "not_delivered")):
+            expected = resolution  # check_reconciled_relayed_datagrams verifies it.
         if stream.robot in NODES and resolution != expected:
             yield f"{position} is resolved as {resolution}, expected {expected}"
         if resolution == "not_delivered" and position in history.deliveries_by_position:

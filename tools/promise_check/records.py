@@ -95,6 +95,7 @@ class DataPacket(NamedTuple):
     message_number: int | None
     # Otherwise, `sequence` is the number that the next datagram to end will take.
     ends_datagram: bool
+    time: float
 
 
 class AppliedFault(NamedTuple):
@@ -102,6 +103,15 @@ class AppliedFault(NamedTuple):
     kind: str
     start_time: float
     end_time: float
+
+
+class SchedulingDelay(NamedTuple):
+    """A thread's waits for a core that ended in this interval have lasted `duration_s` in total."""
+
+    node: str
+    start_time: float
+    end_time: float
+    duration_s: float
 
 
 class ProcessExit(NamedTuple):
@@ -119,7 +129,7 @@ class ClientKill(NamedTuple):
 
 
 Record = (Offer | SendResult | Delivery | Gap | Outcome | ConnectionEvent | DataPacket
-          | AppliedFault | ProcessExit | ClientKill)
+          | AppliedFault | SchedulingDelay | ProcessExit | ClientKill)
 
 
 class Recorder:

@@ -55,7 +55,8 @@ def parse_data_packet(packet: bytes, is_uplink: bool) -> DataPacket:
     message_size = int.from_bytes(packet[MESSAGE_SIZE_BYTES], "big") if is_fragment else size
     return DataPacket(int.from_bytes(packet[CONNECTION_ID_BYTES], "big"), is_uplink,
                       int.from_bytes(packet[MP_SEQ_BYTES], "big"), offset, offset + size,
-                      PLAINTEXT_MARKER in packet, message_number, offset + size == message_size)
+                      PLAINTEXT_MARKER in packet, message_number, offset + size == message_size,
+                      time.time())
 
 
 def open_socket(address: Address) -> socket.socket:

@@ -5,8 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .history import History, is_operator
-from .plan import LEASE_DURATION_S, NODES
+from .history import History, Stream, is_operator
+from .plan import CHANNELS, LEASE_DURATION_S, LEASED_ROBOT, NODES
 from .records import ConnectionEvent, Delivery, Gap, Offer, Outcome
 
 
@@ -74,6 +74,29 @@ def check_reconciled_commands(history: History) -> Iterator[str]:
             resolution = history.command_resolutions.get((outcome.node, outcome.sequence))
             if resolution == ("not_delivered" if result.payload_id in payload_ids else "delivered"):
                 yield f"{outcome} is falsely resolved as {resolution}"
+
+
+def check_reconciled_relayed_datagrams(history: History) -> Iterator[str]:
+    """The row of an unconfirmed relayed datagram agrees with what the applications have read."""
+    # The robot's application gets no outcomes, so a packet's size and time identify its payload.
+    offers_by_size = defaultdict(list)
+    for offer in history.offers:
+        if offer.node == LEASED_ROBOT:
+            result = history.results_by_payload[offer.payload_id]
+            offers_by_size[offer.size].append(
+                (offer, result.capture_time + CHANNELS[offer.channel].lifetime_s))
+    epochs = {entry.connection.connection_id: entry.connection.epoch
+              for entry in history.log_entries if entry.connection.robot == LEASED_ROBOT}
+    read_ids = {delivery.payload_id for delivery in history.deliveries}
+    for packet in history.packets:
+        stream = Stream(LEASED_ROBOT, epochs.get(packet.connection_id, 0), packet.is_uplink)
+        if packet.ends_datagram and (stream, packet.sequence) in history.relayed_positions:
+            resolution = history.resolutions.get((stream, packet.sequence), "indeterminate")
+            if resolution != "indeterminate" and not any(
+                    offer.time <= packet.time <= deadline
+                    and (offer.payload_id in read_ids) == (resolution == "delivered")
+                    for offer, deadline in offers_by_size[packet.end]):
+                yield f"{stream}: {packet.sequence} is falsely resolved as {resolution}"
 
 
 def check_operator_event_order(history: History) -> Iterator[str]:

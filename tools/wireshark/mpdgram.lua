@@ -269,7 +269,8 @@ option_parsers[125] = define_suboptions({
     define_repetition(define_sequence(
       define_integer("phase.slot_mask", "Slots in flight", 1),
       define_integer("phase.hold_end", "Downlink hold end (10 us)", 4),
-      define_integer("phase.hold_wait_ms", "Downlink hold wait (ms)", 2)))),
+      define_integer("phase.hold_wait_ms", "Downlink hold wait (ms)", 2),
+      define_repetition(define_integer("phase.unsettled_mask", "Unsettled channels", 2))))),
   define_option("list_version", "Gateway List Identifier",
     define_integer("list_version.version", "Version", 8),
     define_bytes("list_version.digest", "Digest", 16)),

@@ -47,6 +47,21 @@ void ClientState::add_datagram(PeerId peer, const ipc::DatagramOffer& offer,
   datagram.offer.source.peer = peer;
   datagrams_.push_back(std::move(datagram));
   ++added_datagram_count_;
+  advance_position({peer, offer.source.epoch}, offer.source.sequence + 1);
+}
+
+void ClientState::advance_position(ConnectionKey connection, SequenceNumber end) {
+  SequenceNumber& position = positions_[connection];
+  position = std::max(position, end);
+}
+
+void ClientState::add_initial_gap(PeerId peer, Epoch epoch, const Gap& gap) {
+  const SequenceNumber start = std::max(gap.first_sequence, positions_[{peer, epoch}]);
+  const SequenceNumber end = gap.first_sequence + gap.count;
+  advance_position({peer, epoch}, end);
+  if (!is_opening_ && start < end) {
+    add_event({peer, epoch, Gap{start, end - start}});
+  }
 }
 
 void ClientState::add_event(Event event) {
@@ -78,6 +93,9 @@ void ClientState::apply_event(const Event& event) {
     }
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
     connections_.erase(key);
+    if (reset->reason != ResetReason::daemon_lost) {
+      positions_.erase(key);
+    }
     unpolled_resets_.insert(key);
     ++totals_.resets.at(static_cast<std::size_t>(reset->reason));
   } else if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
@@ -86,6 +104,7 @@ void ClientState::apply_event(const Event& event) {
     }
   } else if (const auto* gap = std::get_if<Gap>(&event.detail)) {
     counters.missed += gap->count;
+    advance_position(key, gap->first_sequence + gap->count);
   } else if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
     if (report->outcome == Outcome::refused) {
       count_refusals(report->refusal_reason, report->count);
@@ -105,6 +124,10 @@ void ClientState::discard_expired_datagrams(TimePoint now) {
 }
 
 void ClientState::reset_connections(ResetReason reason) {
+  if (!connections_.empty()) {
+    absl::erase_if(positions_,
+                   [&](const auto& entry) { return !connections_.contains(entry.first); });
+  }
   while (!connections_.empty()) {
     const auto [peer, epoch] = connections_.begin()->first;
     add_event({peer, epoch, Reset{reason}});

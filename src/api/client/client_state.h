@@ -7,6 +7,8 @@
 #include <set>
 #include <string>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/gap_accumulator.h"
 #include "base/ring_queue.h"
 #include "mpdgram/statistics.h"
@@ -24,6 +26,10 @@ class ClientState {
   void add_datagram(PeerId peer, const ipc::DatagramOffer& offer,
                     const std::shared_ptr<ipc::ClaimTable>& claims);
   void add_event(Event event);
+  /// Reports what a connection carried before an attachment, unless the client is being opened.
+  /// Omits the sequence numbers that the previous attachment has reported.
+  void add_initial_gap(PeerId peer, Epoch epoch, const Gap& gap);
+  void set_opening(bool is_opening) { is_opening_ = is_opening; }
   void count_refusals(RefusalReason reason, std::uint64_t count);
   /// Bounds the memory of an application that does not call receive_datagram.
   void discard_expired_datagrams(TimePoint now);
@@ -63,6 +69,7 @@ class ClientState {
   void discard_datagrams(ConnectionKey connection);
   [[nodiscard]] Event pop_gap(std::map<ConnectionKey, GapAccumulator>::iterator pending);
   void apply_event(const Event& event);
+  void advance_position(ConnectionKey connection, SequenceNumber end);
 
   std::deque<Peer> peers_;  ///< Indexed by PeerId.
   std::multimap<std::string, PeerId, std::less<>> peer_ids_;
@@ -70,6 +77,9 @@ class ClientState {
   std::map<std::string, PeerId, std::less<>>
       connected_peer_ids_;  ///< Of each name's latest Connected.
   std::map<ConnectionKey, ConnectionStatistics> connections_;
+  /// The sequence number after the latest datagram or Gap. It outlasts the loss of a daemon.
+  absl::flat_hash_map<ConnectionKey, SequenceNumber> positions_;
+  bool is_opening_ = false;
   std::multiset<ConnectionKey> unpolled_resets_;
   std::map<ConnectionKey, GapAccumulator>
       pending_gaps_;  ///< Of discarded datagrams. None is empty.

@@ -49,17 +49,24 @@ class LocalClient final : public Client {
 
   Result<void> wait_until_attached() {
     const TimePoint deadline = get_time() + kAttachTimeout;
+    state_.set_opening(true);
     auto result = check_all(poller_.add_descriptor(timer_.get_descriptor(), kOtherToken),
                             poller_.add_descriptor(notifier_.get_descriptor(), kOtherToken),
                             connect_to_daemon());
     while (result && !is_attached()) {
       if (get_time() >= deadline) {
-        return make_error(ErrorCode::not_connected,
-                          "{}: no reply within {} s; the daemon may be paused",
-                          describe_attachment(), kAttachTimeout / 1s);
+        const auto failure = make_error(ErrorCode::not_connected,
+                                        "{}: no reply within {} s; the daemon may be paused",
+                                        describe_attachment(), kAttachTimeout / 1s);
+        if (!config_.allows_absent_daemon) {
+          return failure;
+        }
+        attachment_error_ = failure.value();  // `process` completes the attachment.
+        break;
       }
       result = read_descriptors(io::get_timeout(get_time(), deadline));
     }
+    state_.set_opening(false);
     if (!result && config_.allows_absent_daemon && is_absence(result.error())) {
       handle_attachment_failure(std::exchange(result, {}).error());
     }
@@ -86,6 +93,9 @@ class LocalClient final : public Client {
     read_descriptors(Duration::zero()).or_else(handle_failure);
     const TimePoint now = get_time();
     state_.discard_expired_datagrams(now);
+    for (WorkerLink& link : links_) {
+      link.handle_timeout(now);
+    }
     if (close_deadline_ == kNever) {
       if (now >= attach_time_) {
         connect_to_daemon().or_else(handle_failure);
@@ -312,6 +322,9 @@ class LocalClient final : public Client {
       return;
     }
     TimePoint expiry = has_ended() ? kNever : std::min(attach_time_, close_deadline_);
+    for (const WorkerLink& link : links_) {
+      expiry = std::min(expiry, link.get_next_timeout());
+    }
     if (std::ranges::any_of(links_, &WorkerLink::has_backlog)) {
       expiry = get_time() + kBacklogRetryInterval;
     }

@@ -9,6 +9,8 @@ namespace {
 constexpr int kMaxReadCount = 128;
 /// A LossHint can follow the outcome.
 constexpr Duration kMinTokenRetention = 2 * kMaxLifetime;
+/// A running daemon reports Writable within this time. For a paused one, the client does.
+constexpr Duration kMaxWritableDelay = std::chrono::seconds{1};
 
 }  // namespace
 
@@ -75,7 +77,7 @@ std::optional<RefusalReason> WorkerLink::send_batch(PeerId peer, SendId first_se
   stream_.flush_output();
   if (has_backlog()) {
     blocked_peers_.insert(worker_peer);
-    routes_.at(worker_peer).awaits_writable = true;
+    await_writable(routes_.at(worker_peer));
     return RefusalReason::would_block;
   }
   const TimePoint now = io::read_host_time();
@@ -150,10 +152,33 @@ void WorkerLink::abandon_sends() {
     if (route.is_leased) {
       state_.add_event(route.make_event(LeaseChange{}));
     }
-    if (route.awaits_writable) {
+    if (route.writable_deadline != kNever) {
+      // The first precedes the Reset, as at an endpoint. The second tells when a send can succeed.
+      state_.add_event(route.make_event(Writable{}));
       state_.defer_writable(peer_kind_ == ipc::PeerKind::robots ? route.announced_peer
                                                                 : kDefaultPeer);
     }
+  }
+}
+
+void WorkerLink::await_writable(Route& route) {
+  if (route.writable_deadline == kNever) {
+    route.writable_deadline = io::read_host_time() + kMaxWritableDelay;
+    next_timeout_ = std::min(next_timeout_, route.writable_deadline);
+    ++blocked_route_count_;
+  }
+}
+
+void WorkerLink::handle_timeout(TimePoint now) {
+  if (now < next_timeout_) {
+    return;
+  }
+  next_timeout_ = kNever;
+  for (auto& [worker_peer, route] : routes_) {
+    if (now >= route.writable_deadline) {
+      add_event(route, route.make_event(Writable{}));
+    }
+    next_timeout_ = std::min(next_timeout_, route.writable_deadline);
   }
 }
 
@@ -161,7 +186,9 @@ void WorkerLink::add_event(Route& route, Event event) {
   if (std::holds_alternative<Reset>(event.detail)) {
     route.connections.erase(event.epoch);
   } else if (std::holds_alternative<Writable>(event.detail)) {
-    route.awaits_writable = false;
+    if (std::exchange(route.writable_deadline, kNever) != kNever && --blocked_route_count_ == 0) {
+      next_timeout_ = kNever;
+    }
   } else if (const auto* change = std::get_if<LeaseChange>(&event.detail)) {
     route.is_leased = !change->operator_name.empty();
   }
@@ -226,7 +253,9 @@ void WorkerLink::handle_message(const ipc::SendReply& reply) {
     return;
   }
   Route& route = routes_.at(send->second);
-  route.awaits_writable |= reply.refusal_reason == RefusalReason::would_block;
+  if (reply.refusal_reason == RefusalReason::would_block) {
+    await_writable(route);
+  }
   if (is_awaited) {
     awaited_refusal_ = reply.refusal_reason;
   } else {
@@ -271,11 +300,16 @@ void WorkerLink::handle_message(Event event) {
   event.peer = std::holds_alternative<Rejected>(event.detail) ? route->announced_peer
                                                               : route->get_peer(event.epoch);
   if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
-    route->awaits_writable |= ipc::reports_would_block(*report);
+    if (ipc::reports_would_block(*report)) {
+      await_writable(*route);
+    }
     remove_outstanding_sends(report->first_send_id, report->count);
     add_range_events(event.peer, event.epoch, *report);
   } else if (const auto* hint = std::get_if<LossHint>(&event.detail)) {
     add_range_events(event.peer, event.epoch, *hint);
+  } else if (const auto* gap = std::get_if<Gap>(&event.detail);
+             gap != nullptr && !is_subscribed()) {
+    state_.add_initial_gap(event.peer, event.epoch, *gap);
   } else {
     add_event(*route, std::move(event));
   }

@@ -41,6 +41,9 @@ class WorkerLink {
   [[nodiscard]] std::optional<std::pair<bool, Epoch>> rank_route(PeerId peer) const;
 
   void exchange_messages();
+  /// Reports each Writable that the worker has not reported in time.
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   // These require that the worker knows `peer`.
   [[nodiscard]] std::optional<RefusalReason> send_batch(PeerId peer, SendId first_send_id,
                                                         Batch batch, const SendOptions& options);
@@ -55,7 +58,7 @@ class WorkerLink {
     std::map<Epoch, PeerId> connections;
     Epoch latest_epoch{};
     bool is_leased = false;
-    bool awaits_writable = false;
+    TimePoint writable_deadline = kNever;  ///< kNever unless a Writable is due.
 
     /// Returns an event of the newest connection, or with epoch 0 if there is none.
     [[nodiscard]] Event make_event(EventDetail detail = {}) const;
@@ -74,6 +77,7 @@ class WorkerLink {
   [[nodiscard]] std::optional<PeerId> find_worker_peer(PeerId peer) const;
   /// Breaks the link, and returns null, if the worker has not announced `worker_peer`.
   [[nodiscard]] Route* find_route(PeerId worker_peer);
+  void await_writable(Route& route);
   void add_event(Route& route, Event event);
   /// Adds the events for `detail`, a range of SendId values, with the application's tokens.
   template <typename Detail>
@@ -102,6 +106,8 @@ class WorkerLink {
   absl::flat_hash_map<std::pair<PeerId, bool>, SendRate> rates_;
   /// The worker's peers whose sends were refused because of the backlog.
   std::set<PeerId> blocked_peers_;
+  std::size_t blocked_route_count_ = 0;  ///< Of the routes with a `writable_deadline`.
+  TimePoint next_timeout_ = kNever;      ///< No `writable_deadline` is earlier.
   // The worker answers every request, in order.
   std::uint64_t request_count_ = 1;
   std::uint64_t reply_count_ = 0;

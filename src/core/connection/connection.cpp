@@ -187,6 +187,9 @@ void Connection::advertise_addresses(TimePoint now, std::span<const SocketAddres
 }
 
 void Connection::send_message(TimePoint now, const ControlMessage& message) {
+  if (std::holds_alternative<wire::MoveRequest>(message)) {
+    state_.transfer.expect_move(now);
+  }
   state_.outbox.queue_message(message);
   run_control_plane(now);
 }
@@ -197,7 +200,9 @@ void Connection::permit_departure(TimePoint now, const wire::MoveTiming& timing)
 }
 
 void Connection::send_path_summaries(TimePoint now, const wire::MoveTiming& timing) {
-  send_message(now, wire::PathSummaries{summarize_paths(now, state_).paths, timing});
+  wire::PathSummaries summaries = summarize_paths(now, state_);
+  summaries.timing = timing;
+  send_message(now, summaries);
 }
 
 void Connection::announce_intent(TimePoint now, wire::MoveIntent intent) {

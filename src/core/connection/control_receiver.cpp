@@ -52,6 +52,7 @@ struct MessageHandler {
 
   void operator()(const wire::MoveRequest& message) const { state.move_request = message; }
   void operator()(const wire::MoveIntent& message) const {
+    state.transfer.expect_move(now);
     state.move_intent = message;
     state.is_intent_answered = false;
   }

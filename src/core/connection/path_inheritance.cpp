@@ -3,7 +3,7 @@
 namespace mpdgram::connection {
 
 wire::PathSummaries summarize_paths(TimePoint now, const ConnectionState& state) {
-  wire::PathSummaries summaries;
+  wire::PathSummaries summaries{.reorder_tolerance = state.transfer.get_reorder_tolerance(now)};
   for (const Path* path : state.paths.list_paths()) {
     if (path->is_in_service) {
       summaries.paths.push_back(state.transfer.summarize_path(now, path->identity.get_slot()));
@@ -18,7 +18,8 @@ wire::PathSummaries summarize_paths(TimePoint now, const ConnectionState& state)
 wire::PathSummaries translate_summaries(const wire::PathSummaries& summaries,
                                         const ConnectionState& previous,
                                         const ConnectionState& next) {
-  wire::PathSummaries translated{.timing = summaries.timing};
+  wire::PathSummaries translated{.timing = summaries.timing,
+                                 .reorder_tolerance = summaries.reorder_tolerance};
   for (const Path* path : next.paths.list_paths()) {
     const auto match = std::ranges::find_if(summaries.paths, [&](const wire::PathSummary& summary) {
       const Path* predecessor = previous.paths.find_path(summary.subflow_id);
@@ -34,6 +35,7 @@ wire::PathSummaries translate_summaries(const wire::PathSummaries& summaries,
 
 void inherit_paths(TimePoint now, ConnectionState& state, const wire::PathSummaries& summaries) {
   state.transfer.expect_lifetime(now, summaries.timing.min_downlink_lifetime);
+  state.transfer.raise_reorder_tolerance(now, summaries.reorder_tolerance);
   for (const wire::PathSummary& summary : summaries.paths) {
     if (Path* path = state.paths.find_path(summary.subflow_id);
         path != nullptr && path->is_in_service) {

@@ -6,7 +6,8 @@
 
 namespace mpdgram::connection {
 
-/// Returns what this end knows of the sending direction of its open subflows.
+/// Returns what this end knows of the sending direction of its open subflows, and of reordering in
+/// the receiving direction.
 [[nodiscard]] wire::PathSummaries summarize_paths(TimePoint now, const ConnectionState& state);
 /// Robot only: replaces the subflows of `previous` in `summaries` by those of `next` that use the
 /// same local paths, and leaves out the others.

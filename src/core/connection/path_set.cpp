@@ -120,7 +120,9 @@ Path* PathSet::select_control_path(TimePoint now, std::uint64_t attempt) const {
   const std::uint64_t index = is_third_attempt ? attempt / 3 : attempt - attempt / 3;
   const auto selected = candidates.nth(index % candidates.size());
   std::ranges::nth_element(candidates, selected, {}, [&](const Path* path) {
-    return std::tuple{-path->priority, get_rtt(*path), path->identity.number};
+    return std::tuple{path->priority == 0,
+                      transfer_.is_congested_by_move(now, path->identity.get_slot()),
+                      -path->priority, get_rtt(*path), path->identity.number};
   });
   return *selected;
 }

@@ -125,6 +125,9 @@ class BasicCore : public Interface {
   bool settle_datagram(const DeliveryId& id, Disposition disposition) final {
     return sessions_.settle_datagram(id, disposition);
   }
+  bool release_datagram(const DeliveryId& id, ReadResult result) final {
+    return sessions_.release_datagram(id, result);
+  }
 
   [[nodiscard]] bool has_application_output() const final {
     return sessions_.is_readable() || !context_.endpoint.events.empty();

@@ -10,6 +10,7 @@
 #include "base/packet_io.h"
 #include "base/transmission.h"
 #include "core/endpoint/load_monitor.h"
+#include "core/endpoint/read_result.h"
 #include "mpdgram/datagram.h"
 #include "mpdgram/events.h"
 #include "mpdgram/statistics.h"
@@ -63,6 +64,9 @@ class EndpointCore {
   [[nodiscard]] virtual std::optional<TakenDatagram> take_datagram(TimePoint now) = 0;
   /// Returns true if the outputs must be polled, which is only at the end of a connection.
   [[nodiscard]] virtual bool settle_datagram(const DeliveryId& id, Disposition disposition) = 0;
+  /// States that no local application can still read a taken datagram. Call it once for each,
+  /// before or after settle_datagram, whose return value it shares.
+  [[nodiscard]] virtual bool release_datagram(const DeliveryId& id, ReadResult result) = 0;
   /// Returns false only if receive and poll_event would both return nothing.
   [[nodiscard]] virtual bool has_application_output() const = 0;
   [[nodiscard]] virtual TimePoint get_next_timeout() const = 0;

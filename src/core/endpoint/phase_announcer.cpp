@@ -9,12 +9,14 @@ constexpr Duration kCopyInterval = std::chrono::milliseconds{2};
 }  // namespace
 
 void PhaseAnnouncer::announce_phase(TimePoint now, wire::Phase phase,
-                                    const wire::DownlinkHold& hold) {
-  if (phase < notice_.phase || (phase == notice_.phase && hold == notice_.hold)) {
+                                    const wire::DownlinkHold& hold, std::uint16_t unsettled_mask) {
+  if (phase < notice_.phase || (phase == notice_.phase && hold == notice_.hold &&
+                                unsettled_mask == notice_.unsettled_mask)) {
     return;
   }
   const connection::Transfer& transfer = connection_.get_transfer();
-  notice_ = {phase, transfer.get_next_send_sequence(), transfer.get_slots_in_flight(), hold};
+  notice_ = {phase, transfer.get_next_send_sequence(), transfer.get_slots_in_flight(), hold,
+             unsettled_mask};
   const bool is_part_of_move = phase != wire::Phase::active || hold != wire::DownlinkHold{};
   remaining_copy_count_ = is_part_of_move ? kCopyCount : 1;
   send_time_ = now;

@@ -11,8 +11,9 @@ class PhaseAnnouncer {
   /// `connection` must outlive the announcer.
   explicit PhaseAnnouncer(connection::Connection& connection) : connection_(connection) {}
 
-  /// Does nothing if the peer was already told of this phase and `hold`, or of a later phase.
-  void announce_phase(TimePoint now, wire::Phase phase, const wire::DownlinkHold& hold = {});
+  /// Does nothing if the peer was already told of these values, or of a later phase.
+  void announce_phase(TimePoint now, wire::Phase phase, const wire::DownlinkHold& hold = {},
+                      std::uint16_t unsettled_mask = 0);
   void handle_timeout(TimePoint now);
 
   [[nodiscard]] wire::Phase get_phase() const { return notice_.phase; }

@@ -18,9 +18,15 @@ constexpr int kConnectRoundTripCount = 4;
 constexpr Duration kOutcomeTimeout = 1s;
 /// The last delivery report of a robot need not wait for the regular commit.
 constexpr Duration kClosingCommitInterval = 20ms;
+constexpr Duration kReportProbeInterval = 50ms;
 constexpr Duration kReceiverFlushTimeout = 50ms;
 constexpr Duration kOperatorRttTolerance = 5ms;
 constexpr Duration kSummaryInterval = 1s;
+constexpr Duration kMoveWritableTimeout = 1s;
+/// An application that needs this much longer than it recently did holds only its own channels.
+constexpr Duration kReadTimeMargin = 25ms;
+/// Covers an operator's confirmation, which ends the hold of a relayed channel.
+constexpr Duration kStalledReadTime = 1s;
 
 }  // namespace
 
@@ -77,22 +83,16 @@ std::optional<Datagram> Session::receive(TimePoint now) {
 std::optional<TakenDatagram> Session::take_datagram(TimePoint now) {
   if (const auto datagram = connection_.get_transfer().get_receiver().take_datagram(now)) {
     service_meter_.count_arrival();
-    ++unsettled_counts_[datagram->channel % unsettled_counts_.size()];
-    if (!settlement_sample_ &&
-        (get_relay_only_mask() & wire::MoveTiming::get_channel_bit(datagram->channel)) == 0) {
-      settlement_sample_ = {datagram->sequence, now};
-    }
-    return TakenDatagram{*datagram, {id_, datagram->sequence, datagram->channel}};
+    latest_taken_deadline_ = std::max(latest_taken_deadline_, now + datagram->remaining_lifetime);
+    const DeliveryId id{id_, datagram->sequence, datagram->channel};
+    reads_.record_take(now, id);
+    return TakenDatagram{*datagram, id};
   }
   return std::nullopt;
 }
 
 void Session::settle_datagram(TimePoint now, const DeliveryId& id, Disposition disposition) {
-  if (settlement_sample_ && settlement_sample_->first == id.sequence) {
-    max_settlement_time_.add_sample(now, now - settlement_sample_->second);
-    settlement_sample_.reset();
-  }
-  --unsettled_counts_[id.channel % unsettled_counts_.size()];
+  reads_.record_settlement(now, id, disposition);
   service_meter_.record_disposition(id.channel, disposition);
   connection_.get_transfer().get_receiver().settle_datagram(id.sequence, disposition);
   if (state_ == SessionState::finished) {  // Its counters are already in the totals.
@@ -117,17 +117,16 @@ void Session::update_state(TimePoint now) {
     const connection::Transfer& transfer = connection_.get_transfer();
     update_phase(now);
     update_downlink_phase(now);
+    update_report_probes(now);
+    if (now >= writable_deadline_) {
+      emit_due_writable();
+    }
     if (state_ == SessionState::connected) {
       update_connected_state(now);
       return;
     }
     if (state_ == SessionState::closing) {
-      if (is_robot_) {
-        context_.log.schedule_commit(now + kClosingCommitInterval);
-      }
-      if (now >= state_deadline_ || !transfer.has_pending_outcomes()) {
-        connection_.close(now, close_reason_);
-      }
+      update_closing_state(now);
     } else if (transfer.is_ready()) {
       state_ = SessionState::standby;
     }
@@ -137,11 +136,43 @@ void Session::update_state(TimePoint now) {
   }
 }
 
+void Session::update_closing_state(TimePoint now) {
+  if (is_robot_) {
+    context_.log.schedule_commit(now + kClosingCommitInterval);
+  }
+  if (now >= state_deadline_ && now < get_silence_deadline() &&
+      connection_.get_transfer().has_pending_outcomes()) {
+    state_deadline_ = std::min(now + silence_timeout_, max_close_time_);
+  }
+  if (now >= get_abort_time()) {
+    connection_.abort(now, close_reason_);
+  } else if (now >= state_deadline_ ||
+             (!is_move_incomplete() && !connection_.get_transfer().has_pending_outcomes())) {
+    connection_.close(now, close_reason_);
+  }
+}
+
+/// After its robot's move, only keepalives would carry an operator's delivery reports. Behind a
+/// datagram with the maximum lifetime, they would then miss the relay's receipt timeout.
+void Session::update_report_probes(TimePoint now) {
+  if (!is_draining_ || !is_driven() || is_leaving_) {
+    report_probe_time_ = kNever;
+  } else if (report_probe_time_ == kNever && has_unsettled_datagrams() &&
+             latest_taken_deadline_ > now + kDefaultLifetime) {
+    report_probe_time_ = now + kReportProbeInterval;
+  } else if (now >= report_probe_time_) {
+    report_probe_time_ = now + kReportProbeInterval;
+    connection_.get_transfer().request_probes(now);
+  }
+}
+
 void Session::update_connected_state(TimePoint now) {
   update_reachability(now);
   departure_gate_.update_state(now);
   if (is_robot_) {
     connection_.announce_relay_delay(now, context_.endpoint.relay_delay);
+    const auto& request = connection_.get_move_request();
+    is_draining_ |= request && request->cause == wire::MoveCause::drain;
   } else {
     answer_move_intent(now);
     report_paths_to_operator(now);
@@ -155,14 +186,20 @@ void Session::update_connected_state(TimePoint now) {
 TimePoint Session::get_next_timeout() const {
   TimePoint timeout = connection_.get_next_timeout();
   if (state_ != SessionState::finished) {
-    timeout = std::min({timeout, phase_.get_next_timeout(), downlink_phase_.get_next_timeout()});
+    timeout = std::min({timeout, phase_.get_next_timeout(), downlink_phase_.get_next_timeout(),
+                        report_probe_time_});
+  }
+  if (!connection_.get_reset_reason() && state_ != SessionState::finished) {
+    timeout = std::min({timeout, writable_deadline_, flush_report_deadline_});
   }
   if (state_ == SessionState::connected) {
-    timeout = std::min(timeout, is_writable_due_ ? downlink_hold_end_ : kNever);
+    timeout = std::min(timeout, writable_deadline_ != kNever ? downlink_hold_end_ : kNever);
     return is_reachable_ ? std::min(timeout, get_silence_deadline()) : timeout;
   }
-  const bool has_deadline = state_ == SessionState::connecting || state_ == SessionState::closing;
-  return has_deadline ? std::min(timeout, state_deadline_) : timeout;
+  if (state_ == SessionState::closing) {
+    return std::min({timeout, state_deadline_, get_abort_time()});
+  }
+  return state_ == SessionState::connecting ? std::min(timeout, state_deadline_) : timeout;
 }
 
 void Session::activate(TimePoint now) {
@@ -191,12 +228,16 @@ std::optional<RefusalReason> Session::send_batch(TimePoint now, SendId first_sen
     return RefusalReason::not_connected;
   }
   if (is_refusable && expires_in_hold(now, options)) {
-    request_writable();
+    request_writable(now);
     return RefusalReason::would_block;
   }
-  latest_send_deadline_ =
-      std::max(latest_send_deadline_, options.capture_time.value_or(now) + options.lifetime);
-  return connection_.send_batch(now, first_send_id, batch, options);
+  const TimePoint deadline = options.capture_time.value_or(now) + options.lifetime;
+  latest_send_deadline_ = std::max(latest_send_deadline_, deadline);
+  const auto refusal = connection_.send_batch(now, first_send_id, batch, options);
+  if (!refusal && is_refusable) {
+    latest_accepted_deadline_ = std::max(latest_accepted_deadline_, deadline);
+  }
+  return refusal;
 }
 
 void Session::announce_read_channels(TimePoint now, const ChannelSet& channels) {
@@ -231,6 +272,19 @@ void Session::close(TimePoint now, ResetReason reason) {
   } else if (state_ == SessionState::connected) {
     state_ = SessionState::closing;
     state_deadline_ = now + kOutcomeTimeout;
+    if (reason == ResetReason::closed) {
+      state_deadline_ =
+          std::max(now, latest_accepted_deadline_ - kDefaultLifetime) + kOutcomeTimeout;
+    } else if (is_robot_ && (is_leaving_ || is_driven())) {
+      const int leg_count = is_driven() ? 2 : 1;
+      max_close_time_ = std::max(latest_accepted_deadline_, latest_taken_deadline_) -
+                        kDefaultLifetime + leg_count * kOutcomeTimeout;
+    }
+    if (is_move_incomplete() && now >= get_silence_deadline()) {
+      // One unanswered packet on a slow or lossy path is silence too. A working gateway answers the
+      // request below.
+      min_abort_time_ = now + silence_timeout_;
+    }
     close_reason_ = reason;
     connection_.get_transfer().stop_receiving();
     if (is_robot_) {  // Each further datagram would be a gap, whose report the close waits for.
@@ -278,6 +332,10 @@ TimePoint Session::get_silence_deadline() const {
   return start == kNever ? kNever : start + silence_timeout_;
 }
 
+TimePoint Session::get_abort_time() const {
+  return is_move_incomplete() ? std::max(get_silence_deadline(), min_abort_time_) : kNever;
+}
+
 void Session::update_reachability(TimePoint now) {
   bool is_reachable = now < get_silence_deadline();
   if (is_reachable_ && !is_reachable) {
@@ -300,10 +358,26 @@ void Session::update_phase(TimePoint now) {
     const wire::PhaseNotice& peer = connection_.get_peer_phase();
     transfer.limit_wait(now, peer);
     end_residence();
-    if (has_taken_last_datagram() && !awaits_applications()) {
-      phase_.announce_phase(now, wire::Phase::flushed);
+    if (has_taken_last_datagram()) {
+      report_flush(now);
     }
   }
+}
+
+/// The wait for the applications keeps the order across channels. The robot has admitted batches by
+/// their recent read time, so the wait cannot last much longer.
+void Session::report_flush(TimePoint now) {
+  if (!has_reported_flush_ && reads_.awaits_applications()) {
+    if (flush_report_deadline_ == kNever) {
+      flush_report_deadline_ = now + reads_.get_max_read_time() + kReadTimeMargin;
+    }
+    if (now < flush_report_deadline_) {
+      return;
+    }
+  }
+  has_reported_flush_ = true;
+  flush_report_deadline_ = kNever;
+  phase_.announce_phase(now, wire::Phase::flushed, {}, reads_.get_pending_mask());
 }
 
 void Session::update_downlink_phase(TimePoint now) {
@@ -329,7 +403,10 @@ void Session::answer_move_intent(TimePoint now) {
   if (intent >= wire::MoveIntent::leave && !connection_.has_permitted_departure() &&
       departure_gate_.is_open(now)) {
     wire::MoveTiming timing = departure_gate_.commit_timing(now);
-    timing.settlement_time = max_settlement_time_.get_value();
+    // A stalled channel is held until its deadlines, so the robot must not admit batches by the
+    // read time if a working reader would miss them.
+    timing.settlement_time =
+        reads_.has_shared_stall() ? kStalledReadTime : reads_.get_max_read_time();
     timing.relay_only_mask = get_relay_only_mask();
     connection_.permit_departure(now, timing);
   }
@@ -350,28 +427,32 @@ void Session::report_paths_to_operator(TimePoint now) {
   }
 }
 
+void Session::set_downlink_source(DownlinkSource source) {
+  downlink_source_ = source;
+  reads_.set_relay_only_channels(get_relay_only_channels());
+}
+
 void Session::set_application_channels(const ChannelSet& channels) {
-  application_channel_mask_ = 0;
-  for (const ChannelId channel : list_channels(channels)) {
-    application_channel_mask_ |= wire::MoveTiming::get_channel_bit(channel);
-  }
+  application_channels_ = channels;
+  reads_.set_relay_only_channels(get_relay_only_channels());
+}
+
+ChannelSet Session::get_relay_only_channels() const {
+  return downlink_source_ == DownlinkSource::applications ? ChannelSet{} : ~application_channels_;
 }
 
 std::uint16_t Session::get_relay_only_mask() const {
-  return downlink_source_ == DownlinkSource::applications ? 0 : ~application_channel_mask_;
-}
-
-bool Session::awaits_applications() const {
-  for (unsigned index = 0; index < unsettled_counts_.size(); ++index) {
-    if (unsettled_counts_[index] > 0 && (get_relay_only_mask() >> index & 1U) == 0) {
-      return true;
-    }
+  unsigned application_mask = 0;
+  for (const ChannelId channel : list_channels(application_channels_)) {
+    application_mask |= wire::MoveTiming::get_channel_bit(channel);
   }
-  return false;
+  return downlink_source_ == DownlinkSource::applications
+             ? 0
+             : static_cast<std::uint16_t>(~application_mask);
 }
 
 void Session::update_downlink_hold(TimePoint now) {
-  const auto& [phase, sent_count, slot_mask, hold] = connection_.get_peer_phase();
+  const auto& [phase, sent_count, slot_mask, hold, unsettled_mask] = connection_.get_peer_phase();
   if (phase != wire::Phase::standby && now < downlink_hold_end_) {
     downlink_hold_end_ = hold == wire::DownlinkHold{}
                              ? now
@@ -382,8 +463,12 @@ void Session::update_downlink_hold(TimePoint now) {
   }
 }
 
+void Session::request_writable(TimePoint now) {
+  writable_deadline_ = std::min(writable_deadline_, now + kMoveWritableTimeout);
+}
+
 void Session::emit_due_writable() {
-  if (std::exchange(is_writable_due_, false)) {
+  if (std::exchange(writable_deadline_, kNever) != kNever) {
     push_event(Writable{});
   }
 }
@@ -417,8 +502,17 @@ void Session::end_residence() {
 }
 
 void Session::finish(TimePoint now, ResetReason reason) {
+  const bool has_gateway_failed = is_move_incomplete() && (now >= get_silence_deadline() ||
+                                                           reason == ResetReason::peer_restarted ||
+                                                           reason == ResetReason::closed_by_peer);
   if (state_ <= SessionState::standby) {
     connection_.get_transfer().disable_events();
+  }
+  if (is_robot_ ? is_downlink_ending_ : has_peer_left()) {
+    // A planned Reset replaces no Gap, and the probes for Transfer::limit_wait may have been lost.
+    const wire::PhaseNotice& notice =
+        is_robot_ ? connection_.get_peer_downlink_phase() : connection_.get_peer_phase();
+    connection_.get_transfer().get_receiver().limit_wait(now, notice.sent_count, now);
   }
   const SequenceNumber first_undelivered_sequence = connection_.get_transfer().finish(now);
   end_residence();
@@ -428,7 +522,7 @@ void Session::finish(TimePoint now, ResetReason reason) {
     write_last_records(now);
     ++context_.totals.resets[static_cast<std::size_t>(reason)];
     emit_due_writable();
-    push_event(Reset{reason, is_leaving_ || has_peer_left()});
+    push_event(Reset{reason, (is_leaving_ && !has_gateway_failed) || has_peer_left()});
   }
 }
 

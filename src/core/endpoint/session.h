@@ -11,6 +11,7 @@
 #include "core/endpoint/departure_gate.h"
 #include "core/endpoint/log_batcher.h"
 #include "core/endpoint/phase_announcer.h"
+#include "core/endpoint/read_tracker.h"
 #include "core/endpoint/service_meter.h"
 
 namespace mpdgram::endpoint {
@@ -75,7 +76,8 @@ class Session {
   [[nodiscard]] bool is_driven() const { return path::is_driven(connection_.get_weight()); }
   /// Returns true if the session is a standby that the peer has begun to use.
   [[nodiscard]] bool is_activated_by_peer() const;
-  /// Returns true once the peer has settled or given up every datagram from before `leave`.
+  /// Returns true once the peer has settled or given up every datagram from before `leave`, except
+  /// on the channels of its PhaseNotice::unsettled_mask.
   [[nodiscard]] bool is_flushed() const {
     return connection_.get_peer_phase().phase == wire::Phase::flushed;
   }
@@ -114,8 +116,9 @@ class Session {
   /// Also possible in the state `finished`, whose last log records wait for it.
   void settle_datagram(TimePoint now, const DeliveryId& id, Disposition disposition);
   [[nodiscard]] bool has_unsettled_datagrams();
-  /// Returns true if a datagram is unsettled that an application at this gateway may still read.
-  [[nodiscard]] bool awaits_applications() const;
+  void release_datagram(TimePoint now, const DeliveryId& id, ReadResult result) {
+    reads_.record_release(now, id, result);
+  }
 
   /// Reports what has changed. Call it after every input to the connection, and at its timeouts.
   void update_state(TimePoint now);
@@ -131,17 +134,20 @@ class Session {
   [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
                                                         Batch batch, const SendOptions& options);
   /// Notes that a move has refused a batch as would_block. The Writable event follows with
-  /// emit_due_writable, or before the Reset.
-  void request_writable() { is_writable_due_ = true; }
+  /// emit_due_writable, after 1 s, or before the Reset.
+  void request_writable(TimePoint now);
   void emit_due_writable();
   /// Robot only: tells the gateway, after the queued datagrams, that no more will follow.
   void leave() { is_leaving_ = true; }
+  /// Robot only: returns true after `leave` until the gateway has named the last datagram of its
+  /// downlink. Its failure until then can lose datagrams that no Gap reports.
+  [[nodiscard]] bool is_move_incomplete() const { return is_leaving_ && !is_downlink_ending_; }
   /// Robot only: has the gateway refuse further datagrams, and report its last one.
   void request_downlink_end(TimePoint now) {
     downlink_phase_.announce_phase(now, wire::Phase::switching);
   }
   /// Gateway only.
-  void set_downlink_source(DownlinkSource source) { downlink_source_ = source; }
+  void set_downlink_source(DownlinkSource source);
   /// Gateway only.
   void set_application_channels(const ChannelSet& channels);
   /// Gateway only: causes a ReadChannels event at the robot.
@@ -167,10 +173,16 @@ class Session {
 
  private:
   [[nodiscard]] TimePoint get_silence_deadline() const;
+  /// Returns when the close of an incomplete move gives up on a silent gateway, or kNever.
+  [[nodiscard]] TimePoint get_abort_time() const;
   void update_connected_state(TimePoint now);
+  void update_report_probes(TimePoint now);
+  void update_closing_state(TimePoint now);
   void update_reachability(TimePoint now);
   void update_phase(TimePoint now);
+  void report_flush(TimePoint now);
   void update_downlink_phase(TimePoint now);
+  [[nodiscard]] ChannelSet get_relay_only_channels() const;
   /// Returns the value for MoveTiming::relay_only_mask.
   [[nodiscard]] std::uint16_t get_relay_only_mask() const;
   void answer_move_intent(TimePoint now);
@@ -198,20 +210,31 @@ class Session {
   bool is_reachable_ = true;
   bool is_active_ = false;
   bool is_leaving_ = false;
+  bool is_draining_ = false;  ///< Robot only: whether the gateway has announced its drain.
   bool is_delivery_paused_ = false;
-  bool is_writable_due_ = false;
+  bool has_reported_flush_ = false;
   SoftwareVersion peer_version_;
   ResetReason close_reason_ = ResetReason::closed;
   /// When the state `connecting` or `closing` ends at the latest.
   TimePoint state_deadline_;
+  /// Until then, pending outcomes extend the close of a move while the gateway answers. They are
+  /// reported in order, and a stopped client settles its datagram only at the deadline.
+  TimePoint max_close_time_ = kDistantPast;
+  /// Until then, a close that began during silence waits for the end of the gateway's downlink.
+  TimePoint min_abort_time_ = TimePoint::min();
   TimePoint probe_time_ = TimePoint::min();
   TimePoint latest_send_deadline_ = TimePoint::min();
+  /// The latest deadline of an accepted datagram of the application.
+  TimePoint latest_accepted_deadline_ = kDistantPast;
+  TimePoint latest_taken_deadline_ = kDistantPast;  ///< Of the datagrams from take_datagram.
+  TimePoint report_probe_time_ = kNever;
   TimePoint summary_time_ = TimePoint::min();  ///< When an operator next gets PathSummaries.
   Duration silence_timeout_ = kSilenceTimeout;
   TimePoint downlink_hold_end_ = kNever;
-  /// One unsettled datagram at a time measures how long applications need.
-  std::optional<std::pair<SequenceNumber, TimePoint>> settlement_sample_;
-  estimation::WindowedMaximum<2> max_settlement_time_{std::chrono::milliseconds{500}};
+  TimePoint writable_deadline_ = kNever;  ///< kNever unless a Writable event is due.
+  /// When the report of Phase::flushed stops waiting for the applications, or kNever.
+  TimePoint flush_report_deadline_ = kNever;
+  ReadTracker reads_;
   PhaseAnnouncer phase_{connection_};
   PhaseAnnouncer downlink_phase_{connection_};
   ServiceMeter service_meter_;
@@ -220,9 +243,7 @@ class Session {
   std::optional<crypto::Tag> reset_token_;
   DatagramCounters refusals_;
   std::optional<ChannelSet> read_channels_;
-  std::uint16_t application_channel_mask_ = 0;  ///< Of MoveTiming::get_channel_bit.
-  /// By channel, modulo their number.
-  std::array<std::uint32_t, wire::MoveTiming::kChannelBitCount> unsettled_counts_{};
+  ChannelSet application_channels_;
   wire::OperatorNotice operator_notice_;
   /// Written at the activation, so that the log has no record of a cancelled standby.
   ConnectionOpenedRecord opened_record_;

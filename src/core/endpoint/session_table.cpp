@@ -260,13 +260,27 @@ std::optional<TakenDatagram> SessionTable::take_datagram(TimePoint now) {
 bool SessionTable::settle_datagram(const DeliveryId& id, Disposition disposition) {
   Entry& entry = *entries_.at(id.connection_id);
   entry.session.settle_datagram(latest_input_time_, id, disposition);
-  const bool is_complete =
-      entry.position == 0 ? !entry.session.has_unsettled_datagrams()
-                          : entry.session.has_peer_left() && !entry.session.awaits_applications();
+  const bool is_complete = entry.position == 0 ? !entry.session.has_unsettled_datagrams()
+                                               : entry.session.has_peer_left();
   if (is_complete) {
     schedule_entry(latest_input_time_, entry);
   }
   return is_complete;
+}
+
+bool SessionTable::release_datagram(const DeliveryId& id, ReadResult result) {
+  // A connection can end while a second reader still has a settled datagram.
+  const auto iterator = entries_.find(id.connection_id);
+  if (iterator == entries_.end()) {
+    return false;
+  }
+  Entry& entry = *iterator->second;
+  entry.session.release_datagram(latest_input_time_, id, result);
+  if (entry.position == 0 || !entry.session.has_peer_left()) {
+    return false;
+  }
+  schedule_entry(latest_input_time_, entry);
+  return true;
 }
 
 TimePoint SessionTable::get_next_timeout() const {

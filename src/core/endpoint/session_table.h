@@ -104,6 +104,7 @@ class SessionTable {
   [[nodiscard]] std::optional<TakenDatagram> take_datagram(TimePoint now);
   /// Returns true if this completed the log records of a finished session.
   [[nodiscard]] bool settle_datagram(const DeliveryId& id, Disposition disposition);
+  [[nodiscard]] bool release_datagram(const DeliveryId& id, ReadResult result);
   [[nodiscard]] bool is_readable() const { return !receive_queue_.empty(); }
   /// Sets `peers` to those of the first kSliceSize readable sessions.
   void list_readable_peers(std::vector<PeerId>& peers) const;

@@ -20,6 +20,9 @@ constexpr int kMaxBackoffFactor = 5;
 /// limit bounds how late the end of a coverage gap is noticed.
 constexpr Duration kFullAlarmDuration = 400ms;
 constexpr Duration kMaxAlarmInterval = 250ms;
+/// A peer that stays silent for 250 ms is reported as unreachable. So a packet on a slower path
+/// raises the alarm early enough for a fast path to answer within this time.
+constexpr Duration kMaxAnswerDelay = 240ms;
 /// Prompt retries would multiply the packets of a sparse sender, so that a short queue at a gateway
 /// grows by itself. Its retries are apart by this fraction of its idle probe interval, up to this
 /// limit (journal/gateway-tail-latency.md).
@@ -54,6 +57,17 @@ void Prober::handle_ack_eliciting_sent(TimePoint now, const path::Path& path, Du
     const path::PathLiveness& liveness = path.get_liveness();
     unanswered_since_ = now + delay;
     alarm_time_ = liveness.add_grace_period(liveness.predict_timeout(now, delay));
+    const TimePoint answer_time = unanswered_since_ + kMaxAnswerDelay;
+    if (alarm_time_ <= answer_time) {
+      return;
+    }
+    const Duration max_timeout = std::min(kMaxAnswerDelay, (alarm_time_ - unanswered_since_) / 2);
+    for (const auto& other : paths_) {
+      const Duration timeout = other->get_liveness().predict_timeout(now, {}) - now;
+      if (timeout <= max_timeout && !other->get_liveness().has_failed(now)) {
+        alarm_time_ = std::min(alarm_time_, answer_time - timeout);
+      }
+    }
   }
 }
 

@@ -101,6 +101,17 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
            standby->get_connection().get_move_intent() == wire::MoveIntent::activate;
   }
 
+  [[nodiscard]] bool may_have_previous_downlink(PeerId robot) const override {
+    const endpoint::Session* session =
+        get_sessions().find_session(robots_[robot].destination.connection_id);
+    if (session == nullptr) {
+      return true;
+    }
+    // A datagram can activate the connection before the notice with the hold arrives.
+    const wire::PhaseNotice& notice = session->get_connection().get_peer_phase();
+    return notice.phase == wire::Phase::standby || notice.hold != wire::DownlinkHold{};
+  }
+
   bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels) override {
     const ConnectionId id = robots_[robot].destination.connection_id;
     const endpoint::Session* current = get_sessions().find_session(id);

@@ -22,6 +22,9 @@ constexpr int kLastingLossPermille = 40;
 /// not arrive, because its handshake was lost, another one may try after the second time.
 constexpr Duration kTrialInterval = 15s;
 constexpr Duration kTrialTimeout = 4s;
+/// After its start, a gateway waits this long for a ready application before a robot may try a
+/// channel. Only a trial detects applications that read single robots.
+constexpr Duration kApplicationStartTimeout = 60s;
 constexpr wire::ServiceSet kNetworkServices = wire::kUplinkService | wire::kDownlinkService;
 
 wire::ServiceSet make_service_set(const ChannelSet& channels) {
@@ -75,6 +78,9 @@ void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
 void ServiceMonitor::set_readiness(TimePoint now, const ChannelReadiness& readiness) {
   expected_ |= make_service_set(readiness.expected);
   ready_ = make_service_set(readiness.ready);
+  if (first_readiness_time_.load() == kNever) {
+    first_readiness_time_ = now;
+  }
   update_states(now);
 }
 
@@ -86,6 +92,13 @@ bool ServiceMonitor::admit_offer(TimePoint now, const handshake::MigrationOffer&
       return false;
     }
     worse_services &= ~working_;
+  } else if (const TimePoint start_time = first_readiness_time_; start_time != kNever) {
+    const wire::ServiceSet unready_channels =
+        offer.services.working & wire::kChannelServices & ~(ready_ | working_);
+    if (unready_channels != 0 && now < start_time + kApplicationStartTimeout) {
+      return false;
+    }
+    worse_services |= unready_channels;
   }
   for (std::size_t index = 0; index < trial_times_.size(); ++index) {
     if ((worse_services >> index & 1U) != 0 &&

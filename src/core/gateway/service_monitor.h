@@ -45,6 +45,8 @@ class ServiceMonitor {
 
   endpoint::ServiceCounts counts_;
   std::atomic<wire::ServiceSet> ready_ = 0;
+  /// kNever in a gateway on the library, which does not call set_readiness.
+  std::atomic<TimePoint> first_readiness_time_ = kNever;
   /// The channels that have ever been meant for an application that reads every robot.
   std::atomic<wire::ServiceSet> expected_ = 0;
   /// A service that no robot uses keeps its state until its readiness changes. A gateway starts

@@ -394,16 +394,26 @@ bool Membership::apply_undisputed_proposal(TimePoint now) {
   return false;
 }
 
-bool Membership::apply_dispute(TimePoint now) {
-  // A gateway that has followed the lists so far, or is ahead of the robot, disputes nothing yet.
-  std::vector<Answer> answers;
-  for (const Answer& answer : answers_.get_answers()) {
-    const auto proposal = std::ranges::find(proposals_, answer.list_id, &Proposal::list_id);
-    if (!answer.has_agreed && (proposal == proposals_.end() || now >= proposal->decision_time)) {
-      answers.push_back(answer);
-    }
+bool Membership::can_dispute(TimePoint now, const Answer& answer) const {
+  const GatewayList& list = get_directory().get_list();
+  if (std::ranges::count(list.gateways, answer.gateway) > 0 &&
+      is_newer_version(answer.list_id.version, list.version) && needs_list(answer.list_id)) {
+    return false;
   }
+  const auto proposal = std::ranges::find(proposals_, answer.list_id, &Proposal::list_id);
+  return !answer.has_agreed && (proposal == proposals_.end() || now >= proposal->decision_time);
+}
+
+bool Membership::apply_dispute(TimePoint now) {
   for (std::size_t index = get_established_index(); index + 1 < generations_.size(); ++index) {
+    // A return to a generation without the disputing gateway's address could leave no working one.
+    const std::vector<GatewayAddress> gateways = list_trusted_gateways(index);
+    std::vector<Answer> answers;
+    for (const Answer& answer : answers_.get_answers()) {
+      if (std::ranges::count(gateways, answer.gateway) > 0 && can_dispute(now, answer)) {
+        answers.push_back(answer);
+      }
+    }
     if (const Answer* dispute = find_dispute(index, get_directory().get_list(), answers)) {
       remove_generations_after(index, *dispute);
       return true;

@@ -127,6 +127,8 @@ class Membership {
   /// Returns the first of `answers` that disputes `list` for the generation `index`, or null.
   [[nodiscard]] const Answer* find_dispute(std::size_t index, const GatewayList& list,
                                            std::span<const Answer> answers) const;
+  /// Returns false for a gateway that has followed the lists so far, or is ahead of the robot.
+  [[nodiscard]] bool can_dispute(TimePoint now, const Answer& answer) const;
 
   void update_state(TimePoint now);
   // These three are the rules above. Each returns true if it has changed the generations.

@@ -9,8 +9,6 @@ using estimation::SentPacket;
 /// Replaces the grace period if no report covers the subflow. Feedback that omits it may have
 /// overtaken the feedback that acknowledges the packet.
 constexpr Duration kUnreportedGracePeriod = 35ms;
-/// A subflow counts as one that reorders for this long after it did.
-constexpr Duration kReorderMemory = 30s;
 
 }  // namespace
 
@@ -51,7 +49,7 @@ void LossMonitor::handle_loss(const SentPacket& packet) {
 }
 
 void LossMonitor::handle_report(const estimation::PathReport& report) {
-  const bool reorders = report.time < packets_.get_reorder_time() + kReorderMemory;
+  const bool reorders = packets_.is_reordering(report.time);
   const Duration grace_period =
       report.ack_vector.length > 0 ? PathLiveness::kGracePeriod : kUnreportedGracePeriod;
   suspect_packets([&](const SentPacket& packet) {

@@ -15,10 +15,12 @@ struct PathEstimate {
   PathSlot slot = 0;
   std::uint8_t priority = kDefaultPathPriority;
   bool is_size_validated = true;
+  bool is_measured = true;           ///< See PathModel::is_measured.
   bool is_lossy = false;             ///< Its losses are significantly above 1%.
   bool has_persistent_loss = false;  ///< See LossDetector::has_persistent_loss.
   /// Datagrams on a faster path may make the receiver give up on this one's.
   bool may_be_overtaken = false;
+  bool is_congested_by_move = false;  ///< See PathSender::is_congested_by_move.
   /// When the peer was last heard on the path.
   TimePoint confirmation_time = kDistantPast;
   Duration smoothed_rtt{};

@@ -26,6 +26,9 @@ TimePoint Departure::prepare(TimePoint now, const endpoint::Session& current,
     sessions_.modify_session(now, standby.get_id(), [&](endpoint::Session& session) {
       session.get_connection().get_transfer().request_probes(now);
     });
+    sessions_.modify_session(now, current.get_id(), [&](endpoint::Session& session) {
+      session.get_connection().get_transfer().expect_move(now);
+    });
   }
   return std::min(negotiate_departure(now, current, standby, open_time, is_permitted), probe_time_);
 }

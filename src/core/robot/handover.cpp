@@ -34,6 +34,8 @@ void Handover::record_batch(TimePoint now, const SendOptions& options) {
 void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   old_id_ = old_id;
   new_id_ = new_id;
+  has_closed_old_session_ = false;
+  probe_time_ = kNever;
   const endpoint::Session& old_session = *sessions_.find_session(old_id);
   const connection::Connection& old_connection = old_session.get_connection();
   const auto permission = old_connection.get_departure_permission().value_or(wire::MoveTiming{});
@@ -43,7 +45,7 @@ void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   flush_time_ = now + std::min(flush_time, old_connection.get_rtt_range().max);
   report_time_ = now + flush_time + compute_jitter_margin(now, old_connection) + kNoticeMargin +
                  permission.settlement_time;
-  relay_only_mask_ = permission.relay_only_mask;
+  exempt_mask_ = permission.relay_only_mask;
   old_rate_ = old_connection.get_transfer().get_send_rate(now);
   downlink_end_time_ = now + kDownlinkOverlap + kMaxLifetime;
   sessions_.modify_session(now, new_id, [&](endpoint::Session& session) {
@@ -71,14 +73,18 @@ wire::DownlinkHold Handover::plan_downlink(TimePoint now,
   const Duration slack = timing.min_downlink_lifetime - answer_time - kNoticeMargin;
   const Duration overlap =
       slack >= transit_time ? kDownlinkOverlap : std::max(slack - kStallMargin, Duration{});
-  overlap_end_time_ = now + overlap;
+  const Duration extra_rtt = min_rtt - old_connection.get_rtt_range().min;
+  // An earlier request could arrive before the new gateway's Connected, and then neither would
+  // send.
+  const Duration min_overlap = (extra_rtt + compute_jitter_margin(now, old_connection)) / 2;
   if (relay_delay_ > Duration{}) {
     // The old gateway waits for the operator, who learns of the move through the new one.
-    const Duration detour =
-        (relay_delay_ + new_relay_delay_ + min_rtt - old_connection.get_rtt_range().min) / 2;
+    const Duration detour = (relay_delay_ + new_relay_delay_ + extra_rtt) / 2;
+    overlap_end_time_ = now + std::max(overlap, std::min(min_overlap, detour));
     return {path::make_timestamp(now + detour + answer_time), detour + answer_time};
   }
-  return {path::make_timestamp(now + overlap + answer_time), transit_time + answer_time};
+  overlap_end_time_ = now + std::max(overlap, min_overlap);
+  return {path::make_timestamp(overlap_end_time_ + answer_time), transit_time + answer_time};
 }
 
 void Handover::update_state(TimePoint now) {
@@ -88,15 +94,33 @@ void Handover::update_state(TimePoint now) {
   const endpoint::Session* old_session = sessions_.find_session(old_id_);
   const endpoint::Session* new_session = sessions_.find_session(new_id_);
   if (old_session == nullptr || new_session == nullptr) {
-    finish(now);
+    // A gateway that was left as silent may only have stalled, and then still delivers.
+    if (new_session == nullptr || !has_closed_old_session_ || now >= uplink_end_time_) {
+      finish(now);
+    }
     return;
   }
-  if (now >= uplink_end_time_ || old_session->is_flushed()) {
+  const std::uint16_t unsettled_mask =
+      old_session->get_connection().get_peer_phase().unsettled_mask;
+  if (now >= uplink_end_time_ || (old_session->is_flushed() && unsettled_mask == 0)) {
     release_uplink(now);
+  } else if (old_session->is_flushed() && (exempt_mask_ | unsettled_mask) != UINT16_MAX) {
+    exempt_mask_ |= static_cast<std::uint16_t>(~unsettled_mask);
+    sessions_.modify_session(now, new_id_,
+                             [](endpoint::Session& session) { session.emit_due_writable(); });
   }
-  if (!is_holding_uplink() && !old_session->is_reachable()) {
-    // A silent gateway reports neither the end of its downlink nor any outcome.
-    sessions_.abort_session(now, old_id_, ResetReason::drained);
+  if (has_closed_old_session_) {
+    return;
+  }
+  if (is_holding_uplink() && has_old_gateway_failed(now, *old_session, *new_session)) {
+    has_closed_old_session_ = true;
+    close_old_session(now);
+  } else if (!is_holding_uplink() && !old_session->is_reachable()) {
+    // A silent gateway reports no outcome. The close of an incomplete move tests whether it has
+    // failed.
+    if (!old_session->is_move_incomplete()) {
+      sessions_.abort_session(now, old_id_, ResetReason::drained);
+    }
     finish(now);
   } else if (downlink_end_time_ != kNever) {
     update_downlink(now, *old_session, *new_session);
@@ -104,6 +128,18 @@ void Handover::update_state(TimePoint now) {
   if (!is_active()) {
     finish(now);
   }
+}
+
+bool Handover::has_old_gateway_failed(TimePoint now, const endpoint::Session& old_session,
+                                      const endpoint::Session& new_session) {
+  if (old_session.is_reachable() || !old_session.is_move_incomplete()) {
+    probe_time_ = kNever;
+  } else if (probe_time_ == kNever) {
+    probe_time_ = now;
+    sessions_.modify_session(now, new_id_,
+                             [&](endpoint::Session& session) { session.probe_peer(now); });
+  }
+  return new_session.get_connection().get_last_answer_time() > probe_time_;
 }
 
 void Handover::update_downlink(TimePoint now, const endpoint::Session& old_session,
@@ -137,6 +173,10 @@ void Handover::release_uplink(TimePoint now) {
 
 void Handover::finish(TimePoint now) {
   release_uplink(now);
+  close_old_session(now);
+}
+
+void Handover::close_old_session(TimePoint now) {
   if (downlink_end_time_ != kNever) {
     switch_downlink(now);
   }

@@ -36,8 +36,7 @@ class Handover {
   }
   /// Returns true if the uplink is held, but not `channel`.
   [[nodiscard]] bool is_exempt(ChannelId channel) const {
-    return is_holding_uplink() &&
-           (relay_only_mask_ & wire::MoveTiming::get_channel_bit(channel)) != 0;
+    return is_holding_uplink() && (exempt_mask_ & wire::MoveTiming::get_channel_bit(channel)) != 0;
   }
   /// Returns that time, or the earlier one at which the report is expected.
   [[nodiscard]] TimePoint predict_release_time(TimePoint now, ChannelId channel) const {
@@ -57,6 +56,11 @@ class Handover {
   [[nodiscard]] wire::DownlinkHold plan_downlink(TimePoint now,
                                                  const connection::Connection& old_connection,
                                                  const connection::Connection& new_connection);
+  /// Returns true if the old gateway has not ended its downlink and is unreachable, and the new one
+  /// has since answered a probe, which rules out a coverage gap.
+  [[nodiscard]] bool has_old_gateway_failed(TimePoint now, const endpoint::Session& old_session,
+                                            const endpoint::Session& new_session);
+  void close_old_session(TimePoint now);
   void update_downlink(TimePoint now, const endpoint::Session& old_session,
                        const endpoint::Session& new_session);
   void release_uplink(TimePoint now);
@@ -70,7 +74,10 @@ class Handover {
   /// The round trip between the new gateway and the operator, or 0 without one.
   Duration new_relay_delay_{};
   Duration transit_time_{};
-  std::uint16_t relay_only_mask_ = 0;
+  std::uint16_t exempt_mask_ = 0;
+  /// Whether has_old_gateway_failed has closed the old session, which the uplink's hold outlasts.
+  bool has_closed_old_session_ = false;
+  TimePoint probe_time_ = kNever;  ///< When that function probed the new session.
   TimePoint uplink_end_time_ = kNever;
   TimePoint flush_time_;   ///< Until then a channel also waits for the other channels.
   TimePoint report_time_;  ///< When the old gateway's report is expected.

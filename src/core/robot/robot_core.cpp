@@ -90,7 +90,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
                            handover.get_old_rate())) {
         get_sessions().modify_session(
             now, destination_.connection_id,
-            [](endpoint::Session& session) { session.request_writable(); });
+            [&](endpoint::Session& session) { session.request_writable(now); });
         offer_batch(now, destination_, first_send_id, batch, options, RefusalReason::would_block);
         return tl::unexpected{Refusal{RefusalReason::would_block, first_send_id}};
       }

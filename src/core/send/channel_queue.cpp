@@ -83,7 +83,7 @@ Priority ChannelQueue::get_priority() const {
 }
 
 TimePoint ChannelQueue::get_preemption_time() const {
-  TimePoint time = kNever;
+  TimePoint time = batches_.front().deadline;
   for (const RingQueue<TimePoint>& wait_ends :
        std::span{wait_ends_}.first(static_cast<std::size_t>(batches_.front().priority))) {
     time = wait_ends.empty() ? time : std::min(time, wait_ends.front());

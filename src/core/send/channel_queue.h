@@ -31,6 +31,10 @@ struct QueuedBatch {
   [[nodiscard]] TimePoint get_sort_time() const {
     return is_sparse ? deadline - kMaxLifetime : deadline;
   }
+  /// Returns true for lease messages, and for the `high` datagrams of a takeover.
+  [[nodiscard]] bool is_takeover_control() const {
+    return channel == kReservedChannel && priority == Priority::high;
+  }
 
   SendId next_send_id = 0;
   SendToken next_token = 0;
@@ -69,7 +73,8 @@ class ChannelQueue {
   [[nodiscard]] const QueuedBatch& get_newest_batch() const { return batches_.back(); }
   /// Returns the highest priority of all batches, which the oldest one inherits.
   [[nodiscard]] Priority get_priority() const;
-  /// Returns when the oldest batch is dropped, because one of a higher priority waits behind it.
+  /// Returns when the oldest batch is dropped even if it is not next: at its deadline, or earlier
+  /// because one of a higher priority waits behind it.
   [[nodiscard]] TimePoint get_preemption_time() const;
   /// Returns the bytes of the next datagram that were not transmitted yet.
   [[nodiscard]] Payload get_remaining_payload() const {

@@ -50,10 +50,7 @@ Duration OvertakingGuard::compute_predecessor_wait(TimePoint now, const QueuedBa
 Duration OvertakingGuard::compute_successor_wait(TimePoint now, const QueuedBatch& batch,
                                                  const path::PathEstimate& path,
                                                  const ShortestLifetime& shortest) const {
-  // Only the last fragment of a message takes a sequence number, and it rarely has time left.
-  if ((batch.max_payload_size > kMaxPayloadSize &&
-       (batch.remaining_bytes > kMaxPacketSize || batch.lifetime <= kMaxShortLifetime)) ||
-      now - urgent_offer_time_ > 2 * urgent_frames_.get_period() ||
+  if (now - urgent_offer_time_ > 2 * urgent_frames_.get_period() ||
       (path.slot == urgent_slot_ && now - urgent_switch_time_ > kPathSwitchMemory)) {
     return 0s;
   }

@@ -55,13 +55,12 @@ Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch
   const Duration backlog = awaits_measurement ? path.max_backlog : path.backlog;
   Duration budget = std::clamp(kMaxBufferUse - path.link_time, kMaxLargeBatchQueueBudget,
                                batch.priority == Priority::low ? kLowQueueBudget : kQueueBudget);
-  // A message with little time would be lost whole if later datagrams passed its rest.
-  const bool is_urgent_message =
-      batch.max_payload_size > kMaxPayloadSize && batch.lifetime <= kMaxShortLifetime;
   const bool outlives_others =
-      !is_urgent_message && now < shortest.expiry &&
+      now < shortest.expiry &&
       batch.lifetime > std::max(shortest.remaining_time + kMinSlack / 2, kMaxUrgentLifetime);
-  if (outlives_others) {
+  // Small packets do not measure a link. A small budget would pace them at a rate that jitter
+  // gives.
+  if (outlives_others && path.is_measured) {
     // A datagram with the shortest lifetime must still be on time behind the backlog and this
     // packet.
     const Duration margin = 2 * path.link_time + 4 * path.jitter + kMinLargeBatchQueueBudget;
@@ -72,9 +71,11 @@ Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch
   if (is_background) {
     const Duration slack = compute_least_slack(now, shortest, path, estimates);
     excess = path.backlog - compute_large_batch_budget(path, slack);
-    // A small slack cannot absorb an error of the rate. Only feedback reduces that error.
+    // A small slack cannot absorb an error of the rate. Only feedback reduces that error. The
+    // receiver stops waiting for the batch before a successor on another path has used all of it.
+    const Duration margin = estimates.size() > 1 ? kMinSlack / 2 : Duration{};
     if (awaits_measurement && slack < kQueueBudget &&
-        path.backlog + path.backlog_error > std::max(slack, kMaxLargeBatchQueueBudget)) {
+        path.backlog + path.backlog_error > std::max(slack - margin, kMaxLargeBatchQueueBudget)) {
       excess = std::max<Duration>(excess, 1ms);
     }
   }
@@ -87,6 +88,18 @@ Duration compute_wait(TimePoint now, const PathEstimate& path, const QueuedBatch
 
 Duration estimate_rise(const PathEstimate& path) {
   return path.limit.rise ? path.limit.rise->height + std::max<Duration>(path.overdue_time, 0s) : 0s;
+}
+
+/// Returns true if `other` can carry all traffic on time instead of a path that a move congests.
+bool can_carry_all_traffic(TimePoint now, const ShortestLifetime& shortest,
+                           const PathEstimate& other) {
+  const Duration lifetime =
+      now < shortest.expiry
+          ? std::min(shortest.remaining_time - shortest.relay_delay, kDefaultLifetime)
+          : kDefaultLifetime;
+  return !other.is_congested_by_move && is_reliable(other) && !other.is_policed() &&
+         other.load_ratio < kMaxStandbyLoadRatio &&
+         other.base_delay + other.mean_excess_delay + 3 * other.jitter + kMinSlack <= lifetime;
 }
 
 }  // namespace
@@ -107,13 +120,19 @@ Duration compute_least_slack(TimePoint now, const ShortestLifetime& shortest,
 void mark_overtaken_paths(TimePoint now, const ShortestLifetime& shortest, ReorderKind reorder,
                           PathEstimates& estimates) {
   const bool has_reordering = reorder != ReorderKind::none;
+  for (PathEstimate& path : estimates) {
+    path.may_be_overtaken = has_reordering && path.is_congested_by_move &&
+                            std::ranges::any_of(estimates, [&](const PathEstimate& other) {
+                              return can_carry_all_traffic(now, shortest, other);
+                            });
+  }
   // A relay ends its wait earlier by the delay of the second leg.
   const Duration remaining_time = shortest.remaining_time - shortest.relay_delay;
   if (has_reordering && (now >= shortest.expiry || remaining_time > kMaxUrgentLifetime)) {
     return;
   }
   for (PathEstimate& path : estimates) {
-    path.may_be_overtaken = std::ranges::any_of(estimates, [&](const PathEstimate& other) {
+    path.may_be_overtaken |= std::ranges::any_of(estimates, [&](const PathEstimate& other) {
       // A hold may use up half of the slack, and the receiver needs a margin.
       const Duration slack = has_reordering ? remaining_time - other.base_delay : 0s;
       const Duration max_wait = std::max<Duration>(slack / 2 - kMinSlack / 4, 0s);
@@ -184,7 +203,14 @@ std::optional<Duration> keep_ready_paths(TimePoint now, const QueuedBatch& batch
   const Duration lifetime = batch.deadline - now;
   remove_unless_all(estimates,
                     [&](const PathEstimate& path) { return path.earliest_delay > lifetime; });
-  if (estimates.front().earliest_delay > lifetime) {
+  // The estimates are for the batch's largest packet, and its last one may be far smaller.
+  const auto is_late = [&](const PathEstimate& path) {
+    const double excess_size = path.packet_size - static_cast<double>(batch.remaining_bytes);
+    const Duration excess_time = excess_size > 0 ? from_seconds(excess_size / path.capacity) : 0s;
+    return path.earliest_delay - excess_time > lifetime;
+  };
+  remove_unless_all(estimates, is_late);
+  if (is_late(estimates.front())) {
     return std::nullopt;
   }
   PathEstimates busy_paths;

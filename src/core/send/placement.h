@@ -17,7 +17,8 @@ inline constexpr Duration kMaxUrgentLifetime = kDefaultLifetime - 10ms;
                                            const PathEstimates& estimates);
 
 /// Sets PathEstimate::may_be_overtaken where the receiver would not wait for a packet, once a later
-/// one with the `shortest` lifetime has arrived on a faster path.
+/// one with the `shortest` lifetime has arrived on a faster path. That includes a path that a move
+/// congests.
 void mark_overtaken_paths(TimePoint now, const ShortestLifetime& shortest, ReorderKind reorder,
                           PathEstimates& estimates);
 

@@ -22,6 +22,9 @@ struct SendRequirements {
   bool is_sparse = false;        ///< See SparseChannelDetector.
   bool precedes_sparse = false;  ///< A sparse datagram may follow on the link.
   bool needs_standby = false;    ///< The other paths lack the capacity for the traffic.
+  bool needs_reserve = true;     ///< Admission requires an arrival well before the deadline.
+  /// The delay of lease messages stands for that of the commands, which have not started yet.
+  bool is_takeover_control = false;
 };
 
 using PathEstimates = boost::container::static_vector<path::PathEstimate, kMaxSubflows>;

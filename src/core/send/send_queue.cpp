@@ -195,9 +195,18 @@ std::size_t SendQueue::get_bytes_ahead(const SendOptions& options, TimePoint sor
   return byte_count;
 }
 
+double SendQueue::get_short_lifetime_rate(TimePoint now) const {
+  double rate = 0;
+  for (const Level& level : levels_) {
+    rate += level.rates.front().get_rate(now);
+  }
+  return rate;
+}
+
 std::size_t SendQueue::estimate_passing_bytes(TimePoint now, const SendOptions& options,
                                               std::size_t batch_bytes,
                                               std::size_t bytes_ahead) const {
+  const Duration remaining_time = options.capture_time.value_or(now) + options.lifetime - now;
   double higher_bytes = 0;
   double equal_bytes = 0;
   for (std::size_t index = 0; index < get_lifetime_class(options.lifetime); ++index) {
@@ -205,8 +214,8 @@ std::size_t SendQueue::estimate_passing_bytes(TimePoint now, const SendOptions& 
     for (std::size_t level = 0; level <= static_cast<std::size_t>(options.priority); ++level) {
       const bool is_higher = static_cast<Priority>(level) < options.priority;
       const Duration lead = kDefaultLifetime * (is_higher ? 1 : 1 << index);
-      (is_higher ? higher_bytes : equal_bytes) +=
-          levels_[level].rates[index].get_rate(now) * to_seconds(options.lifetime - lead);
+      (is_higher ? higher_bytes : equal_bytes) += levels_[level].rates[index].get_rate(now) *
+                                                  std::max(to_seconds(remaining_time - lead), 0.0);
     }
   }
   // A higher priority also passes during the whole wait, however small the batch is.

@@ -69,6 +69,8 @@ class SendQueue {
   [[nodiscard]] std::size_t estimate_passing_bytes(TimePoint now, const SendOptions& options,
                                                    std::size_t batch_bytes,
                                                    std::size_t bytes_ahead = 0) const;
+  /// Returns the bytes per second that were recently admitted with at most kMaxShortLifetime.
+  [[nodiscard]] double get_short_lifetime_rate(TimePoint now) const;
   /// Describes the traffic that may have to follow a batch through a link's queue.
   /// Updates the ShortestLifetime as a batch with `remaining_time` would, if that is short.
   void expect_lifetime(TimePoint now, Duration remaining_time, Duration relay_delay);

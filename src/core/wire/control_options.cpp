@@ -77,18 +77,24 @@ Duration read_milliseconds(ByteReader& reader) {
 void write_fields(const PhaseNotice& option, ByteWriter& writer) {
   writer.write_integer<1>(static_cast<std::uint8_t>(option.phase));
   writer.write_integer<6>(option.sent_count);
-  if (option.slot_mask == 0 && option.hold == DownlinkHold{}) {
+  if (option.slot_mask == 0 && option.hold == DownlinkHold{} && option.unsettled_mask == 0) {
     return;
   }
   writer.write_integer<1>(option.slot_mask);
   writer.write_integer<4>(static_cast<std::uint32_t>(option.hold.end_time));
   write_milliseconds(option.hold.max_wait, writer);
+  if (option.unsettled_mask != 0) {
+    writer.write_integer<2>(option.unsettled_mask);
+  }
 }
 bool read_fields(PhaseNotice& option, ByteReader& reader) {
   option = {reader.read_integer<Phase>(), reader.read_integer<std::uint64_t, 6>()};
   if (reader.get_remaining_size() > 0) {
     option.slot_mask = reader.read_integer<std::uint8_t>();
     option.hold = {reader.read_integer<Timestamp>(), read_milliseconds(reader)};
+  }
+  if (reader.get_remaining_size() > 0) {
+    option.unsettled_mask = reader.read_integer<std::uint16_t>();
   }
   return option.phase <= Phase::finished;
 }
@@ -187,18 +193,24 @@ void write_fields(const PathSummaries& option, ByteWriter& writer) {
     writer.write_integer<2>(limit.age_milliseconds);
     writer.write_integer<2>(mtu);
   }
+  if (option.reorder_tolerance > Duration::zero()) {
+    write_milliseconds(option.reorder_tolerance, writer);
+  }
 }
 bool read_fields(PathSummaries& option, ByteReader& reader) {
   const auto read_number = [&] { return reader.read_integer<std::uint32_t>(); };
   option.timing = {read_milliseconds(reader), read_milliseconds(reader), read_milliseconds(reader),
                    reader.read_integer<std::uint16_t>()};
-  while (reader.get_remaining_size() > 0 && option.paths.size() < kMaxSubflows) {
+  while (reader.get_remaining_size() > 2 && option.paths.size() < kMaxSubflows) {
     option.paths.push_back(
         {reader.read_integer<std::uint16_t>(),
          {read_number(), read_number(), read_number(), reader.read_integer<std::uint16_t>()},
          {reader.read_integer<LimitSummary::Kind>(), read_number(), read_number(),
           reader.read_integer<std::uint16_t>()},
          reader.read_integer<std::uint16_t>()});
+  }
+  if (reader.get_remaining_size() > 0) {
+    option.reorder_tolerance = read_milliseconds(reader);
   }
   return std::ranges::all_of(option.paths, [](const PathSummary& path) {
     return path.limit.kind <= LimitSummary::Kind::window;

@@ -91,6 +91,9 @@ struct PhaseNotice {
   std::uint64_t sent_count = 0;  ///< 48 bits: how many datagrams the sender has transmitted.
   std::uint8_t slot_mask = 0;    ///< The slots on which some of them may be in flight.
   DownlinkHold hold;             ///< Zeros except with Phase::active.
+  /// With Phase::flushed, its exceptions by MoveTiming::get_channel_bit: a stalled application may
+  /// still read datagrams of these channels.
+  std::uint16_t unsettled_mask = 0;
   friend bool operator==(const PhaseNotice&, const PhaseNotice&) = default;
 };
 

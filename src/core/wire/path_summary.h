@@ -71,6 +71,8 @@ struct MoveTiming {
 struct PathSummaries {
   boost::container::static_vector<PathSummary, kMaxSubflows> paths;
   MoveTiming timing;  ///< Zeros from the robot.
+  /// The greatest of the paths, in the direction in which the summaries' author receives.
+  Duration reorder_tolerance{};
   friend bool operator==(const PathSummaries&, const PathSummaries&) = default;
 };
 

@@ -23,6 +23,8 @@ class ApplicationPort {
   [[nodiscard]] virtual ChannelSet get_read_channels(PeerId peer) const = 0;
   /// Returns a number that increases whenever those channels may have changed for any peer.
   [[nodiscard]] virtual std::uint64_t get_reader_version() const { return 0; }
+  /// See takeover::Host.
+  virtual void publish_new_readers() {}
   /// Adds this port's channels to `readiness`.
   virtual void add_readiness(ChannelReadiness& readiness) = 0;
   /// Prefetches what write_delivery needs for `peers`.
@@ -31,6 +33,8 @@ class ApplicationPort {
   /// port confirms the receipt once an application has the datagram, and reports its own drops to
   /// its applications.
   virtual void write_delivery(const Delivery& delivery, std::string_view peer_name) = 0;
+  /// Called instead for a delivery on any other channel.
+  virtual void skip_delivery(const Delivery& /*delivery*/) {}
   /// Receives every event of a peer.
   virtual void handle_event(const Event& event, std::string_view peer_name) = 0;
   /// See TransmissionObserver. kNoSequence withdraws the position of a datagram that was refused.

@@ -58,8 +58,10 @@ void ConsumerQueue::handle_sample(TimePoint now, const SocketSample& sample) {
   update_offsets(sample);
   const bool has_sent = sent_.datagram_count > 0;
   const bool has_read = read_offset_ > previous_read_offset && (has_sent || !entries.empty());
+  // The sends to a member of a group do not advance the offsets, so its prompt reads do not either.
+  const bool is_prompt = std::exchange(has_unsampled_send_, false) && sample.queue_size == 0;
   // The waits of an application that is behind are its backlog, not its read interval.
-  if (has_read && backlog.has_caught_up) {
+  if ((has_read || is_prompt) && backlog.has_caught_up) {
     backlog.stall_timeout.add_read(now, measure_wait(backlog.sample_time, backlog.read_time));
   }
   while (!entries.empty() && entries.front().end_offset <= read_offset_) {
@@ -119,6 +121,7 @@ void ConsumerQueue::discard_sampled_charge() {
   const std::uint64_t sample_count = backlog_->sample_count;
   if (std::exchange(backlog_sample_count_, sample_count) != sample_count) {
     min_sent_charge_ = 0;
+    has_unsampled_send_ = false;
   }
 }
 
@@ -145,6 +148,7 @@ bool ConsumerQueue::is_stalled(Duration min_timeout) const {
 
 void ConsumerQueue::handle_send(const SendSize& size, bool has_entered) {
   min_sent_charge_ += has_entered ? get_min_charge(size) : 0;
+  has_unsampled_send_ = true;
   sent_.datagram_count += size.datagram_count;
   sent_.byte_count += size.byte_count;
 }
@@ -153,8 +157,9 @@ bool ConsumerQueue::has_capacity(const SendSize& size) const {
   return has_capacity(size, backlog_->reserved_charge);
 }
 
-bool ConsumerQueue::may_be_full() const {
-  const std::size_t used_size = sample_.queue_size + (backlog_->reserved_charge - released_charge_);
+bool ConsumerQueue::may_be_full(const SendSize& size) const {
+  const std::size_t used_size =
+      sample_.queue_size + (backlog_->reserved_charge - released_charge_) + get_max_charge(size);
   return !sample_.max_queue_size &&
          (has_overflowed_ || used_size > std::max(kDefaultBufferSize, peak_size_) / 8 * 7);
 }

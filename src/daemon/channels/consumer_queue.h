@@ -27,6 +27,12 @@ class ConsumerQueue {
   /// Returns true if a sample should wait, because other workers sample the socket too.
   [[nodiscard]] bool can_postpone_sample(TimePoint now) const;
   void handle_sample(TimePoint now, const SocketSample& sample);
+  /// Follows a sample that is the sum over sockets which are drained at different times. Such a sum
+  /// never catches up, although no application is behind.
+  void clear_lag() {
+    lag_duration_ = {};
+    is_growing_ = false;
+  }
   /// These two precede and follow each send call. `queue_size` is a reading that is no sample.
   void prepare_send(std::optional<std::size_t> queue_size = std::nullopt);
   /// Without `has_entered`, the datagrams may have gone elsewhere.
@@ -49,8 +55,9 @@ class ConsumerQueue {
   [[nodiscard]] bool is_nearly_full() const {
     return sample_.max_queue_size && sample_.queue_size > *sample_.max_queue_size / 4 * 3;
   }
-  /// Returns true if the samples lack the size of the buffer, and suggest that it has no space.
-  [[nodiscard]] bool may_be_full() const;
+  /// Returns true if the samples lack the size of the buffer, and suggest that it has no space, or
+  /// none once `size` is sent.
+  [[nodiscard]] bool may_be_full(const SendSize& size = {}) const;
   /// Returns the age of the oldest unread datagram of any worker, as of the latest sample.
   [[nodiscard]] Duration get_delay() const { return delay_; }
   /// Returns true if, as of the latest sample, the application has stopped reading or is falling
@@ -86,6 +93,7 @@ class ConsumerQueue {
   /// A lower bound on the memory of the sends that began after the backlog had this many samples.
   std::size_t min_sent_charge_ = 0;
   std::uint64_t backlog_sample_count_ = 0;
+  bool has_unsampled_send_ = false;  ///< There was such a send, even if it may have gone elsewhere.
   std::uint64_t own_sample_count_ = 0;  ///< That of the backlog at `sample_`.
   std::size_t peak_size_ = 0;           ///< Of the queue, in any sample.
   bool has_overflowed_ = false;         ///< Since the queue last shrank.

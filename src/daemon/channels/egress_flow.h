@@ -9,6 +9,7 @@
 #include "daemon/channels/delivery.h"
 #include "daemon/channels/firewall_monitor.h"
 #include "daemon/channels/notice_queue.h"
+#include "daemon/channels/socket_inspector.h"
 
 namespace mpdgram::daemon {
 
@@ -20,6 +21,11 @@ struct MemberTrial {
   std::uint64_t reached_cookie = 0;
   TimePoint retry_time = kDistantPast;
   Duration retry_interval{};
+  /// With RPS, the stalled members as a trial left them unchanged. The flow avoids them if they are
+  /// still the same from `next_sample_time` on.
+  std::vector<SocketSample> unconfirmed_samples;
+  TimePoint next_sample_time = kDistantPast;
+  Duration max_backoff{};  ///< After a trial that was not confirmed.
 };
 
 /// The datagrams from one of the daemon's sockets to one destination.

@@ -24,6 +24,11 @@ constexpr Duration kReadinessTimeout = 500ms;
 /// For this long after a sign that sockets come and go, each send has a lookup.
 constexpr Duration kReceiverChangeValidity = 1s;
 
+/// Returns the key under which BacklogRegistry has the errors of all ports of `destination`.
+SocketAddress get_host_address(const SocketAddress& destination) {
+  return {destination.ip, 0, destination.family};
+}
+
 }  // namespace
 
 /// A lookup for each send would take up to a fifth of a busy worker's time. Under load, the
@@ -111,6 +116,11 @@ std::optional<ChannelDropReason> EgressTracker::check_notice(TimePoint now, Egre
 void EgressTracker::handle_icmp_error(TimePoint now, EgressFlow& flow) {
   flow.error_time = now;
   backlogs_->add_error(now, flow.destination);
+  // A host's rate limit covers all ports, so this error may suppress those of another port. The
+  // loopback device has no limit.
+  if (!flow.is_direct) {
+    backlogs_->add_error(now, get_host_address(flow.destination));
+  }
 }
 
 void EgressTracker::remove_flow(EgressFlow& flow) {
@@ -209,7 +219,12 @@ void EgressTracker::settle_unobserved(const SentDatagram& datagram) {
              get_error_time(flow->destination) + kIcmpErrorValidity > datagram.send_time) {
     datagram.count_drop();
   } else if (flow->trusts_network) {
-    datagram.confirm_delivery();
+    if (get_error_time(get_host_address(flow->destination)) + kIcmpErrorValidity >
+        datagram.send_time) {
+      datagram.count_unobserved();
+    } else {
+      datagram.confirm_delivery();
+    }
   } else {
     datagram.count_unobserved();
     if (!std::exchange(has_logged_unobserved_, true)) {

@@ -1,6 +1,7 @@
 #include "daemon/channels/firewall_monitor.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "runtime/io/clock.h"
@@ -36,6 +37,9 @@ constexpr int kMaxDoubtfulReadCount = 12;
 /// Three consecutive failures exceed the limit.
 constexpr double kFailureRatioGain = 1.0 / 16;
 constexpr double kMaxFailureRatio = 1.0 / 8;
+/// Of 16 checks.
+constexpr int kMinFailingCheckCount = 14;
+constexpr std::uint64_t kRecoveryCheckCount = 8;
 
 RateLimit get_extra_check_limit(CheckPriority priority) {
   RateLimit limit = kExtraCheckLimit;
@@ -49,7 +53,16 @@ void SocketChecks::add_result(TimePoint now, ArrivalEvidence::Kind kind) {
   const bool has_arrived = kind >= ArrivalEvidence::Kind::proven;
   failure_ratio_ += kFailureRatioGain * ((has_arrived ? 0 : 1) - failure_ratio_);
   failure_ratio_ = std::min(failure_ratio_, 2 * kMaxFailureRatio);  // Bounds the recovery.
-  missing_time_ = kind == ArrivalEvidence::Kind::missing ? now : missing_time_;
+  failure_bits_ = static_cast<std::uint16_t>(2U * failure_bits_ + (has_arrived ? 0U : 1U));
+  failing_time_ = std::popcount(failure_bits_) >= kMinFailingCheckCount ? now : failing_time_;
+  success_count_ = has_arrived ? success_count_ + 1 : 0;
+  if (kind == ArrivalEvidence::Kind::missing) {
+    is_intermittent_ = has_missing_send(now) && (is_intermittent_ || has_recovered(now));
+    missing_time_ = now;
+    recovery_time_ = kNever;
+  } else if (success_count_ >= kRecoveryCheckCount && !is_intermittent_) {
+    recovery_time_ = std::min(recovery_time_, now);
+  }
   proven_time_ = has_arrived ? now : proven_time_;
   if (kind != ArrivalEvidence::Kind::diverted) {
     return;
@@ -63,6 +76,11 @@ void SocketChecks::add_result(TimePoint now, ArrivalEvidence::Kind kind) {
 }
 
 void SocketChecks::add_growth(TimePoint now) {
+  failure_bits_ = 0;
+  add_entry(now);
+}
+
+void SocketChecks::add_entry(TimePoint now) {
   entry_time_ = std::max(entry_time_, now);
   doubtful_read_count_ = 0;
   read_count_ = 0;
@@ -73,7 +91,7 @@ void SocketChecks::add_read(TimePoint now) {
     read_time_ = now;
   }
   if (read_count_ > doubtful_read_count_) {
-    add_growth(now);
+    add_entry(now);
   }
   ++read_count_;
 }
@@ -88,6 +106,10 @@ bool SocketChecks::has_proven_send(TimePoint send_time) const {
 
 bool SocketChecks::has_missing_send(TimePoint send_time) const {
   return missing_time_ + kCheckValidity >= send_time;
+}
+
+bool SocketChecks::has_failing_checks(TimePoint send_time) const {
+  return failing_time_ >= send_time || std::popcount(failure_bits_) >= kMinFailingCheckCount;
 }
 
 bool SocketChecks::predicts_arrival() const { return failure_ratio_ <= kMaxFailureRatio; }

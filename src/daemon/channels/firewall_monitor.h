@@ -41,11 +41,19 @@ class SocketChecks {
   /// Returns true if a checked send near `send_time`, or a later one, has not reached IP. The
   /// counters do not show what a device's ingress filter discards.
   [[nodiscard]] bool has_missing_send(TimePoint send_time) const;
+  /// Returns true if several consecutive checks have succeeded between the latest missing send and
+  /// `send_time`, unless sends have been missing intermittently.
+  [[nodiscard]] bool has_recovered(TimePoint send_time) const {
+    return recovery_time_ <= send_time;
+  }
   /// Returns true if several checked sends near `send_time`, or later ones, were diverted. A single
   /// one may have had a reader that was preempted within its receive call.
   [[nodiscard]] bool has_diverted_sends(TimePoint send_time) const;
   /// Returns true if a checked send near `send_time`, or a later one, has arrived.
   [[nodiscard]] bool has_proven_send(TimePoint send_time) const;
+  /// Returns true if nearly all checks near `send_time`, or later ones, have failed, and no queue
+  /// has grown between them.
+  [[nodiscard]] bool has_failing_checks(TimePoint send_time) const;
   /// Returns true if the latest checks suggest that an unchecked send arrives.
   [[nodiscard]] bool predicts_arrival() const;
 
@@ -64,7 +72,14 @@ class SocketChecks {
                                          TimePoint entry_time) const;
 
  private:
+  void add_entry(TimePoint now);
+
   double failure_ratio_ = 0;
+  std::uint16_t failure_bits_ = 0;  ///< Of the latest checks since a growth.
+  TimePoint failing_time_ = kDistantPast;
+  std::uint64_t success_count_ = 0;  ///< Since a check last failed.
+  TimePoint recovery_time_ = kDistantPast;
+  bool is_intermittent_ = false;  ///< A send was missing again soon after a recovery.
   TimePoint missing_time_ = kDistantPast;
   TimePoint diversion_time_ = kDistantPast;
   TimePoint repeated_diversion_time_ = kDistantPast;

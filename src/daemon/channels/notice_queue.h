@@ -37,4 +37,7 @@ class NoticeQueue {
   return type != RecordType::gap && type != RecordType::refused;
 }
 
+/// Returns true if a second copy of a notice changes nothing. An application sums the refusals.
+[[nodiscard]] constexpr bool is_idempotent(RecordType type) { return type != RecordType::refused; }
+
 }  // namespace mpdgram::daemon

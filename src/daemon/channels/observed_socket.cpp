@@ -68,6 +68,9 @@ void ObservedSocket::take_sample(TimePoint now, std::optional<TimePoint> min_lis
                                io::read_host_time(), sample->cookie);
   }
   receivers_.update_groups(now);
+  if (has_summed_samples() && group_->drains_at_intervals()) {
+    queue_.clear_lag();
+  }
   collect_arrivals(now, sample_time);
   collect_reads();
 }
@@ -111,15 +114,19 @@ void ObservedSocket::refresh_sample(TimePoint now, Duration max_age, const SendS
   }
 }
 
-bool ObservedSocket::select_route(TimePoint now, const EgressFlow& flow, Duration min_timeout) {
+bool ObservedSocket::select_route(TimePoint now, EgressFlow& flow, Duration min_timeout,
+                                  bool is_notice) {
   route_ = Route::unknown;
-  if (!queue_.get_sample().max_queue_size && !group_->has_member(queue_.get_sample().cookie) &&
-      loopback_.measure_delay(now) == 0s) {
+  if (has_summed_samples()) {
     // The sample is the sum of a group, in which the reads of one member can hide another's stall.
     const Duration timeout = std::max(min_timeout, queue_.get_stall_timeout()) *
                              (queue_.is_stalled(min_timeout) ? 1 : 2);
-    route_ =
-        member_filter_.find_route(now, flow, group_->list_stalled_members(flow.source, timeout));
+    const auto cookies = group_->list_stalled_members(flow.source, timeout);
+    // With RPS, a stalled member may drop a notice after the end of its trial.
+    if (!is_notice || loopback_.measure_delay(now) == 0s ||
+        std::ranges::includes(flow.member_trial.avoided_cookies, cookies)) {
+      route_ = member_filter_.find_route(now, flow, cookies);
+    }
   }
   return route_ == Route::on_trial || route_ == Route::avoids_members;
 }
@@ -129,21 +136,25 @@ bool ObservedSocket::finish_trial(TimePoint now, EgressFlow& flow) {
   if (route_ != Route::on_trial) {
     return true;
   }
-  const TrialResult result = member_filter_.finish_trial(now, flow);
+  const TrialResult result = member_filter_.finish_trial(now, flow, loopback_.measure_delay(now));
   route_ = result == TrialResult::avoided ? Route::avoids_members : Route::reaches_member;
   return result != TrialResult::dropped;
 }
 
 std::optional<ChannelDropReason> ObservedSocket::check_send(TimePoint now, EgressFlow& flow,
-                                                            const SendSize& size,
-                                                            Duration lifetime) {
+                                                            const SendSize& size, Duration lifetime,
+                                                            bool is_notice) {
   const Duration min_timeout = get_min_stall_timeout(lifetime);
-  const bool passes_stall = select_route(now, flow, min_timeout);
+  const bool passes_stall = select_route(now, flow, min_timeout, is_notice);
   if (route_ == Route::reaches_member) {
     return ChannelDropReason::application_stalled;
   }
+  // A sum does not show the read intervals of the members, since none of their reads drains it.
+  const Duration timeout = has_summed_samples()
+                               ? std::max(min_timeout, group_->get_stall_timeout(flow.source))
+                               : min_timeout;
   if (const auto reason =
-          passes_stall ? std::nullopt : flow.share->check_send(now, queue_, min_timeout)) {
+          passes_stall ? std::nullopt : flow.share->check_send(now, queue_, timeout)) {
     return reason;
   }
   return queue_.reserve_capacity(size) ? std::nullopt
@@ -153,7 +164,7 @@ std::optional<ChannelDropReason> ObservedSocket::check_send(TimePoint now, Egres
 std::optional<ChannelDropReason> ObservedSocket::check_notice(TimePoint now, EgressFlow& flow,
                                                               const SendSize& size,
                                                               bool is_urgent) {
-  if (select_route(now, flow, get_min_stall_timeout(kDefaultLifetime)) &&
+  if (select_route(now, flow, get_min_stall_timeout(kDefaultLifetime), true) &&
       queue_.reserve_capacity(size)) {
     return std::nullopt;
   }
@@ -161,7 +172,7 @@ std::optional<ChannelDropReason> ObservedSocket::check_notice(TimePoint now, Egr
       (is_urgent ? !queue_.reserve_capacity(size) : queue_.is_nearly_full())) {
     return ChannelDropReason::application_overflow;
   }
-  return is_urgent ? std::nullopt : check_send(now, flow, size, kDefaultLifetime);
+  return is_urgent ? std::nullopt : check_send(now, flow, size, kDefaultLifetime, true);
 }
 
 CheckPriority ObservedSocket::get_check_priority(TimePoint now, const EgressFlow& flow) const {
@@ -176,12 +187,14 @@ CheckPriority ObservedSocket::get_check_priority(TimePoint now, const EgressFlow
                                                          : CheckPriority::high;
 }
 
-bool ObservedSocket::needs_single_sends(const EgressFlow& flow, std::size_t count) const {
+bool ObservedSocket::needs_single_sends(const EgressFlow& flow, const SendSize& size) const {
   if (!must_locate_overflow(flow)) {
     return false;
   }
   const TimePoint now = io::read_host_time();
-  return firewall_.has_checks(now, get_check_priority(now, flow), count);
+  const CheckPriority priority =
+      queue_.may_be_full(size) ? CheckPriority::highest : get_check_priority(now, flow);
+  return firewall_.has_checks(now, priority, size.datagram_count);
 }
 
 void ObservedSocket::prepare_send(TimePoint now, const EgressFlow& flow) {
@@ -202,15 +215,18 @@ void ObservedSocket::prepare_send(TimePoint now, const EgressFlow& flow) {
   queue_.prepare_send(is_send_checked_ ? queue_size_before_send_ : std::nullopt);
 }
 
-void ObservedSocket::prepare_notice_send(TimePoint now, const EgressFlow& flow) {
+void ObservedSocket::prepare_notice_send(TimePoint now, const EgressFlow& flow, RecordType type) {
+  // If the sample shows space in the buffer, no later one proves the drop of the notice. A reading
+  // would only give another sender time to fill that space.
   is_send_checked_ = must_locate_overflow(flow) &&
+                     (is_idempotent(type) || !queue_.get_sample().max_queue_size) &&
                      firewall_.allow_check(now, destination_.family, get_check_priority(now, flow));
   if (is_send_checked_) {
     firewall_.read_counters(destination_.family);
   }
 }
 
-bool ObservedSocket::handle_notice_send(TimePoint send_time, EgressFlow& flow) {
+bool ObservedSocket::handle_notice_send(TimePoint send_time, EgressFlow& flow, RecordType type) {
   if (!is_send_checked_ || route_ == Route::on_trial) {
     return finish_trial(send_time, flow);
   }
@@ -218,8 +234,13 @@ bool ObservedSocket::handle_notice_send(TimePoint send_time, EgressFlow& flow) {
   if (firewall_.excludes_overflow(destination_.family, send_time, send_time)) {
     return true;
   }
+  const std::size_t previous_size = queue_.get_sample().queue_size;
+  queue_.release_capacity();  // The sample would otherwise attribute the notice to another sender.
   take_sample(io::read_host_time());
-  return drop_time_ < send_time;
+  const bool excludes_entry =
+      queue_.is_sole_sender() ||
+      (previous_size > 0 && queue_.get_sample().queue_size == previous_size);
+  return drop_time_ < send_time || !(is_idempotent(type) || excludes_entry);
 }
 
 void ObservedSocket::handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
@@ -420,7 +441,7 @@ void ObservedSocket::collect_reads() {
 }
 
 /// Proves that no other socket got `datagram` without reading it.
-Proof ObservedSocket::prove_receiver(const SentDatagram& datagram) const {
+Proof ObservedSocket::prove_receiver(TimePoint now, const SentDatagram& datagram) const {
   using Kind = ArrivalEvidence::Kind;
   // A lookup ignores the steering program of a group, so it may name a member that never receives.
   const bool has_receiver = may_have_received_ || (may_share_address(source_) &&
@@ -435,8 +456,9 @@ Proof ObservedSocket::prove_receiver(const SentDatagram& datagram) const {
                       : group_->has_several_members(source_)) {
     return Proof::failed;
   }
-  return group_->prove_others_drained(queue_.get_sample().cookie,
-                                      flow != nullptr ? flow->source : source_, datagram.send_time);
+  return group_->prove_others_drained(
+      queue_.get_sample().cookie, flow != nullptr ? flow->source : source_, datagram.send_time,
+      datagram.avoids_stalled_members ? loopback_.measure_delay(now) : Duration{});
 }
 
 /// Proves that neither a rule nor a socket that no listing has shown took `datagram`.
@@ -459,9 +481,16 @@ Proof ObservedSocket::prove_no_discard(TimePoint now, const SentDatagram& datagr
   const bool is_proven = datagram.evidence.kind >= ArrivalEvidence::Kind::proven;
   const Proof lack_of_proof =
       now < datagram.read_time + kDiscardProofTimeout ? Proof::pending : Proof::failed;
+  // A packet in flight during the readings before a send can hide its discard. So the counters
+  // prove nothing while other sends to the socket are being discarded.
+  const DiscardHistory& history = firewall_.get_history(destination_.family);
+  const bool has_missing_send =
+      checks_.has_missing_send(send_time) && !(is_proven && checks_.has_recovered(send_time));
+  const bool has_discarded_sends =
+      has_missing_send || (checks_.has_failing_checks(send_time) && history.has_recent_discards());
   // The missing send may only have been late, which further probes can still show.
-  if (!is_proven && checks_.has_missing_send(send_time) &&
-      loopback_.measure_delay(now, true) == 0s) {
+  if (datagram.evidence.kind != ArrivalEvidence::Kind::queued && has_discarded_sends &&
+      loopback_.measure_delay(now, has_missing_send) == 0s) {
     return lack_of_proof;
   }
   const bool has_drained =
@@ -474,7 +503,6 @@ Proof ObservedSocket::prove_no_discard(TimePoint now, const SentDatagram& datagr
   }
   const TimePoint end_time =
       has_drained ? send_time + loopback_.measure_delay(now) : datagram.read_time;
-  const DiscardHistory& history = firewall_.get_history(destination_.family);
   if (!history.excludes_discards(send_time, end_time)) {
     firewall_.update_history(destination_.family, std::max(now, end_time));
   }
@@ -484,7 +512,7 @@ Proof ObservedSocket::prove_no_discard(TimePoint now, const SentDatagram& datagr
 bool ObservedSocket::settle_datagrams(TimePoint now) {
   for (; !unproven_.empty(); unproven_.pop_front()) {
     const SentDatagram& datagram = unproven_.front();
-    const Proof receiver_proof = prove_receiver(datagram);
+    const Proof receiver_proof = prove_receiver(now, datagram);
     const Proof proof = std::min(
         {receiver_proof, prove_no_diversion(now, datagram), prove_no_discard(now, datagram)});
     if (proof == Proof::complete) {
@@ -492,7 +520,8 @@ bool ObservedSocket::settle_datagrams(TimePoint now) {
     } else if (proof == Proof::pending && now <= datagram.send_time + kMaxStallTimeout) {
       return true;
     } else if (receiver_proof == Proof::complete && checks_.has_proven_send(datagram.send_time) &&
-               !checks_.has_missing_send(datagram.send_time)) {
+               (datagram.evidence.kind == ArrivalEvidence::Kind::proven ||
+                !checks_.has_missing_send(datagram.send_time))) {
       datagram.count_unobserved();  // A port scan must not make robots leave the gateway.
     } else {
       datagram.count_drop();

@@ -53,8 +53,8 @@ class ObservedSocket {
   /// Returns why datagrams of `size` and `lifetime` must not be sent now. Otherwise reserves their
   /// space until finish_send.
   [[nodiscard]] std::optional<ChannelDropReason> check_send(TimePoint now, EgressFlow& flow,
-                                                            const SendSize& size,
-                                                            Duration lifetime);
+                                                            const SendSize& size, Duration lifetime,
+                                                            bool is_notice = false);
   /// See EgressTracker.
   [[nodiscard]] std::optional<ChannelDropReason> check_notice(TimePoint now, EgressFlow& flow,
                                                               const SendSize& size, bool is_urgent);
@@ -63,17 +63,18 @@ class ObservedSocket {
   /// Directly follows that call if it succeeded. Settles `deliveries` later.
   void handle_send(TimePoint send_time, EgressFlow& flow, const SendSize& size,
                    std::span<const Delivery> deliveries);
-  /// These two surround the send of a notice. The second returns false if the socket dropped it.
-  void prepare_notice_send(TimePoint now, const EgressFlow& flow);
-  [[nodiscard]] bool handle_notice_send(TimePoint send_time, EgressFlow& flow);
+  /// These two surround the send of a notice. The second returns false if the socket dropped it, or
+  /// if it may have and `type` is idempotent.
+  void prepare_notice_send(TimePoint now, const EgressFlow& flow, RecordType type);
+  [[nodiscard]] bool handle_notice_send(TimePoint send_time, EgressFlow& flow, RecordType type);
   void finish_send() { queue_.release_capacity(); }
   /// Settles the datagrams that the latest sample decides. Returns true if further samples are due.
   [[nodiscard]] bool settle_datagrams(TimePoint now);
   void remove_flow(const EgressFlow& flow);
 
-  /// Returns true if a gap notice needs a checked send for each of `count` datagrams, and the
+  /// Returns true if a gap notice needs a checked send for each datagram of `size`, and the
   /// worker has time for them.
-  [[nodiscard]] bool needs_single_sends(const EgressFlow& flow, std::size_t count) const;
+  [[nodiscard]] bool needs_single_sends(const EgressFlow& flow, const SendSize& size) const;
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool has_backlog() const { return !is_closed_ && queue_.get_delay() > 0s; }
   /// Returns when another socket last appeared on the address.
@@ -84,7 +85,8 @@ class ObservedSocket {
   using Route = StalledMemberFilter::Route;
 
   /// Sets `route_` for the next send. Returns true if that may pass the stalled members of a group.
-  [[nodiscard]] bool select_route(TimePoint now, const EgressFlow& flow, Duration min_timeout);
+  [[nodiscard]] bool select_route(TimePoint now, EgressFlow& flow, Duration min_timeout,
+                                  bool is_notice);
   /// Returns false if a stalled member has dropped the latest send.
   bool finish_trial(TimePoint now, EgressFlow& flow);
   [[nodiscard]] Duration get_min_stall_timeout(Duration lifetime) const {
@@ -98,6 +100,10 @@ class ObservedSocket {
   /// Returns true if a datagram from `source` may enter another socket on the address.
   [[nodiscard]] bool may_share_address(const SocketAddress& source) const {
     return group_->has_several_members(source) || !group_->has_member(queue_.get_sample().cookie);
+  }
+  /// Returns true if a sample is the sum over several sockets, which happens without udp_diag.
+  [[nodiscard]] bool has_summed_samples() const {
+    return !queue_.get_sample().max_queue_size && !group_->has_member(queue_.get_sample().cookie);
   }
   /// Returns true if a sample takes less time than a waiting application needs to read.
   [[nodiscard]] bool has_fast_samples() const {
@@ -117,7 +123,7 @@ class ObservedSocket {
   void add_arrival(TimePoint now, SentDatagram datagram);
   void collect_arrivals(TimePoint now, TimePoint sample_time);
   void collect_reads();
-  [[nodiscard]] Proof prove_receiver(const SentDatagram& datagram) const;
+  [[nodiscard]] Proof prove_receiver(TimePoint now, const SentDatagram& datagram) const;
   [[nodiscard]] Proof prove_no_diversion(TimePoint now, const SentDatagram& datagram) const;
   [[nodiscard]] Proof prove_no_discard(TimePoint now, const SentDatagram& datagram);
 

@@ -27,6 +27,12 @@ std::uint64_t PortSet::get_reader_version() const {
   return version;
 }
 
+void PortSet::publish_new_readers() {
+  for (const auto& port : ports_) {
+    port->publish_new_readers();
+  }
+}
+
 ChannelReadiness PortSet::check_readiness() {
   ChannelReadiness readiness;
   for (const auto& port : ports_) {
@@ -48,6 +54,8 @@ void PortSet::write_delivery(Delivery delivery, std::string_view peer_name) {
     if (port->get_read_channels(delivery.peer)[delivery.channel]) {
       port->write_delivery(delivery, peer_name);
       has_port = true;
+    } else {
+      port->skip_delivery(delivery);
     }
   }
   if (!has_port) {

@@ -30,6 +30,7 @@ class PortSet {
   [[nodiscard]] ChannelSet get_read_channels(PeerId peer) const;
   /// See ApplicationPort.
   [[nodiscard]] std::uint64_t get_reader_version() const;
+  void publish_new_readers();
   [[nodiscard]] ChannelReadiness check_readiness();
   void prefetch_peers(std::span<const PeerId> peers) const;
   /// Passes `delivery` to each port that has its channel, or counts a drop if there is none.

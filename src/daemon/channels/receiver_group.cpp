@@ -5,11 +5,36 @@
 #include "daemon/channels/stall_timeout.h"
 
 namespace mpdgram::daemon {
+namespace {
+
+/// A read that leaves at most this fraction of a queue has drained it, except for new datagrams.
+constexpr std::size_t kDrainedQueueDivisor = 2;
+/// A member whose reads no listing has shown for this long does not read at intervals.
+constexpr Duration kReadIntervalRetention = 3s;
+
+}  // namespace
+
+void ReceiverGroup::Member::add_read(TimePoint now, Duration wait, bool is_drained) {
+  // The waits of a member that is behind are its backlog, not its read interval.
+  if (std::exchange(has_caught_up, is_drained) && is_drained) {
+    stall_timeout.add_read(now, wait);
+  }
+  read_time = now;
+  reads_at_intervals = std::max(wait, stall_timeout.get_timeout()) > kMinStallTimeout;
+}
 
 void ReceiverGroup::Member::update_queue(TimePoint now, TimePoint end_time,
                                          const ListedSocket& listed) {
   const SocketSample previous = std::exchange(socket, listed).sample;
   const std::size_t queue_size = listed.sample.queue_size;
+  if (now > read_time + kReadIntervalRetention) {
+    stall_timeout = StallTimeoutEstimator{kMinStallTimeout};
+    reads_at_intervals = false;
+  }
+  if (queue_size < previous.queue_size) {
+    add_read(now, listed_time - std::min(std::max(wait_time, read_time), listed_time),
+             queue_size <= previous.queue_size / kDrainedQueueDivisor);
+  }
   listed_time = now;
   if (queue_size != previous.queue_size) {
     change_time = end_time;
@@ -47,6 +72,10 @@ void ReceiverGroup::update_members(TimePoint now, std::span<const ListedSocket> 
     return entry.second.listed_time < now && now > entry.second.loss_time + kMaxStallTimeout;
   });
   update_time_ = now;
+  drains_at_intervals_ =
+      std::ranges::any_of(members_,
+                          [](const auto& entry) { return entry.second.reads_at_intervals; }) &&
+      std::ranges::all_of(members_, [](const auto& entry) { return entry.second.has_caught_up; });
   index_.clear();
   for (const auto& [cookie, member] : members_) {
     index_.emplace(member.socket.remote.port == 0 ? SocketAddress{} : member.socket.remote, cookie);
@@ -81,7 +110,8 @@ std::vector<std::uint64_t> ReceiverGroup::list_stalled_members(const SocketAddre
       if (member.listed_time != update_time_) {
         continue;
       }
-      if (member.wait_time <= update_time_ - timeout) {
+      if (member.wait_time <=
+          update_time_ - std::max(timeout, member.stall_timeout.get_timeout())) {
         cookies.push_back(entry->second);
       } else {
         has_other_member = true;
@@ -92,7 +122,18 @@ std::vector<std::uint64_t> ReceiverGroup::list_stalled_members(const SocketAddre
   return has_other_member ? cookies : std::vector<std::uint64_t>{};
 }
 
-Proof ReceiverGroup::prove_drained(const Member& member, TimePoint send_time) const {
+Duration ReceiverGroup::get_stall_timeout(const SocketAddress& source) const {
+  Duration timeout = kMinStallTimeout;
+  for (const SocketAddress& remote : {SocketAddress{}, source}) {
+    for (auto [entry, end] = index_.equal_range(remote); entry != end; ++entry) {
+      timeout = std::max(timeout, members_.at(entry->second).stall_timeout.get_timeout());
+    }
+  }
+  return timeout;
+}
+
+Proof ReceiverGroup::prove_drained(const Member& member, TimePoint send_time,
+                                   TimePoint arrival_time) const {
   if (member.loss_time > send_time || update_time_ > send_time + kMaxStallTimeout) {
     return Proof::failed;
   }
@@ -101,19 +142,20 @@ Proof ReceiverGroup::prove_drained(const Member& member, TimePoint send_time) co
       member.change_time <= send_time && update_time_ >= member.change_time + kInitialStallTimeout;
   const bool was_empty =
       member.empty_start_time > send_time && member.empty_end_time < send_time + kMaxStallTimeout;
-  return member.listed_time == update_time_ && !was_empty && member.drain_time <= send_time &&
+  return member.listed_time == update_time_ && !was_empty && member.drain_time <= arrival_time &&
                  !is_constant
              ? Proof::pending
              : Proof::complete;
 }
 
 Proof ReceiverGroup::prove_others_drained(std::uint64_t cookie, const SocketAddress& source,
-                                          TimePoint send_time) const {
-  Proof proof = update_time_ > send_time ? Proof::complete : Proof::pending;
+                                          TimePoint send_time, Duration arrival_delay) const {
+  const TimePoint arrival_time = send_time + arrival_delay;
+  Proof proof = update_time_ > arrival_time ? Proof::complete : Proof::pending;
   for (const SocketAddress& remote : {SocketAddress{}, source}) {
     for (auto [entry, end] = index_.equal_range(remote); entry != end; ++entry) {
       if (entry->second != cookie) {
-        proof = std::min(proof, prove_drained(members_.at(entry->second), send_time));
+        proof = std::min(proof, prove_drained(members_.at(entry->second), send_time, arrival_time));
       }
     }
   }

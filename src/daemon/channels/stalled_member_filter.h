@@ -20,10 +20,11 @@ class StalledMemberFilter {
 
   /// Precedes a send of `flow`, and may start its trial. `cookies` are those of the stalled
   /// members, in ascending order.
-  [[nodiscard]] Route find_route(TimePoint now, const EgressFlow& flow,
+  [[nodiscard]] Route find_route(TimePoint now, EgressFlow& flow,
                                  const std::vector<std::uint64_t>& cookies);
-  /// Directly follows a send that is on trial. Returns what the stalled members did with it.
-  TrialResult finish_trial(TimePoint now, EgressFlow& flow);
+  /// Directly follows a send that is on trial. Returns what the stalled members did with it
+  /// so far. It may arrive up to `arrival_delay` after `now`.
+  TrialResult finish_trial(TimePoint now, EgressFlow& flow, Duration arrival_delay);
 
  private:
   [[nodiscard]] std::vector<SocketSample> sample_members(const EgressFlow& flow);

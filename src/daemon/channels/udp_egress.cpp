@@ -4,6 +4,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "daemon/channels/error_queue_reservation.h"
 #include "daemon/channels/loopback_frame.h"
 #include "daemon/common/logging.h"
 
@@ -70,10 +71,20 @@ void UdpEgress::remove_flow() {
   }
 }
 
+SendSize UdpEgress::get_send_size(std::span<const Delivery> deliveries) const {
+  const std::size_t header_size =
+      config_.has_header ? kFixedHeaderSize + context_.peer_name.size() : 0;
+  SendSize size{deliveries.size()};
+  for (const Delivery& delivery : deliveries) {
+    size.byte_count += header_size + delivery.payload.size();
+  }
+  return size;
+}
+
 void UdpEgress::write_deliveries(std::span<const Delivery> deliveries) {
   const bool needs_single_sends =
-      config_.listen ||
-      (flow_ && flow_->socket && flow_->socket->needs_single_sends(*flow_, deliveries.size()));
+      config_.listen || (flow_ && flow_->socket &&
+                         flow_->socket->needs_single_sends(*flow_, get_send_size(deliveries)));
   if (deliveries.size() > 1 && !needs_single_sends && !try_send(deliveries)) {
     return;
   }
@@ -97,12 +108,7 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
       flow_->is_local && is_wildcard(bound) && bound.port == flow_->destination.port) {
     return ChannelDropReason::port_unreachable;  // The channel would read it back.
   }
-  const std::size_t header_size =
-      config_.has_header ? kFixedHeaderSize + context_.peer_name.size() : 0;
-  SendSize size{deliveries.size()};
-  for (const Delivery& delivery : deliveries) {
-    size.byte_count += header_size + delivery.payload.size();
-  }
+  const SendSize size = get_send_size(deliveries);
   write_pending_notices();
   const TimePoint check_time = io::read_host_time();
   const Duration lifetime = deliveries.front().deadline - deliveries.front().capture_time;
@@ -115,6 +121,10 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
                                    : ChannelDropReason::application_overflow;
   }
   EgressTracker::prepare_send(check_time, *flow_);
+  std::optional<ErrorQueueReservation> reservation;
+  if (flow_->is_local) {
+    reservation.emplace(socket_.get_descriptor());
+  }
 
   const TimePoint now = io::read_host_time();
   std::array<Payload, io::kMaxSegmentCount> datagrams;
@@ -228,13 +238,15 @@ bool UdpEgress::write_first_notice() {
     return is_urgent && reason == ChannelDropReason::port_unreachable;
   }
   notice_limiter_.take_token(now, kNoticeLimit);
+  const HeaderRecord record = notices_.get_first_notice();
   ObservedSocket* const receiver = flow_->socket.get();
   if (receiver != nullptr) {
-    receiver->prepare_notice_send(now, *flow_);
+    receiver->prepare_notice_send(now, *flow_, record.type);
   }
   const TimePoint send_time = io::read_host_time();
-  const bool is_sent = send_notice(notices_.get_first_notice()) &&
-                       (receiver == nullptr || receiver->handle_notice_send(send_time, *flow_));
+  const bool is_sent =
+      send_notice(record) &&
+      (receiver == nullptr || receiver->handle_notice_send(send_time, *flow_, record.type));
   EgressTracker::finish_send(*flow_);
   return is_sent;
 }

@@ -60,6 +60,7 @@ class UdpEgress {
   /// Returns false if the notice must stay in the queue.
   [[nodiscard]] bool write_first_notice();
   bool send_notice(const HeaderRecord& record);
+  [[nodiscard]] SendSize get_send_size(std::span<const Delivery> deliveries) const;
   /// Returns a reason only if it is certain that no application gets any of `deliveries`.
   [[nodiscard]] std::optional<ChannelDropReason> try_send(std::span<const Delivery> deliveries);
   [[nodiscard]] std::optional<ChannelDropReason> handle_send_result(

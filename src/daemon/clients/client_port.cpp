@@ -1,6 +1,7 @@
 #include "daemon/clients/client_port.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.h"
 #include "daemon/channels/port_token.h"
@@ -70,6 +71,14 @@ class ClientPort final : public ApplicationPort {
     return context_.routing_version;
   }
 
+  void publish_new_readers() override {
+    for (const PeerId peer : std::exchange(peers_with_new_reader_, {})) {
+      PeerState& state = peers_.at(peer);
+      state.reader_parity = !state.reader_parity;
+      state.routes.version = 0;
+    }
+  }
+
   void add_readiness(ChannelReadiness& readiness) override {
     for (const auto& [client, session] : sessions_) {
       const ChannelSet channels = session.has_all_peers() ? session.get_channels() : ChannelSet{};
@@ -88,7 +97,11 @@ class ClientPort final : public ApplicationPort {
         session->write_delivery(delivery);
       }
     }
-    advance_position(delivery.peer, delivery.epoch, delivery.sequence + 1);
+    advance_position(delivery.peer, delivery.epoch, delivery.sequence, 1);
+  }
+
+  void skip_delivery(const Delivery& delivery) override {
+    advance_position(delivery.peer, delivery.epoch, delivery.sequence, 1);
   }
 
   void handle_event(const Event& event, std::string_view /*peer_name*/) override {
@@ -119,9 +132,10 @@ class ClientPort final : public ApplicationPort {
       session.write_event(shared_event);
     }
     if (const auto* gap = std::get_if<Gap>(&event.detail)) {
-      advance_position(event.peer, event.epoch, gap->first_sequence + gap->count);
+      advance_position(event.peer, event.epoch, gap->first_sequence, gap->count);
     } else if (std::holds_alternative<Reset>(event.detail)) {
       context_.positions.erase({event.peer, event.epoch});
+      start_positions_.erase({event.peer, event.epoch});
     }
   }
 
@@ -148,6 +162,7 @@ class ClientPort final : public ApplicationPort {
 
   void remove_peer(PeerId peer) override {
     peers_.erase(peer);
+    peers_with_new_reader_.erase(peer);
     for (auto& [client, session] : sessions_) {
       session.remove_peer(peer);
     }
@@ -179,7 +194,7 @@ class ClientPort final : public ApplicationPort {
     Peer identity;
     PeerSummary summary;
     RateAllocator rates;
-    /// Changes with each client that starts to read a leased robot. It is announced as the state of
+    /// Changes after clients have started to read a leased robot. It is announced as the state of
     /// kReservedChannel, so that the robot gets ReadChannels although no other channel is new.
     bool reader_parity = false;
   };
@@ -192,7 +207,6 @@ class ClientPort final : public ApplicationPort {
     Routes& routes = entry->second.routes;
     if (routes.version != context_.routing_version) {
       routes = {context_.routing_version};
-      routes.channels[kReservedChannel] = entry->second.reader_parity;
       for (auto& [client, session] : sessions_) {
         const ChannelSet channels = session.has_peer(peer) ? session.get_channels() : ChannelSet{};
         routes.channels |= channels;
@@ -202,13 +216,18 @@ class ClientPort final : public ApplicationPort {
           routes.receivers.push_back(&session);
         }
       }
+      routes.channels[kReservedChannel] = entry->second.reader_parity;
     }
     return &routes;
   }
 
-  void advance_position(PeerId peer, Epoch epoch, SequenceNumber end) {
-    SequenceNumber& position = context_.positions[{peer, epoch}];
-    position = std::max(position, end);
+  void advance_position(PeerId peer, Epoch epoch, SequenceNumber first_sequence,
+                        std::uint64_t count) {
+    const auto [position, is_new] = context_.positions.try_emplace({peer, epoch});
+    position->second = std::max(position->second, first_sequence + count);
+    if (is_new) {
+      start_positions_[position->first] = first_sequence;
+    }
   }
 
   /// Reuses an identifier only after all others, when no outcome of its last owner can remain.
@@ -241,13 +260,23 @@ class ClientPort final : public ApplicationPort {
     for (auto& [peer, state] : peers_) {
       session.add_peer(peer, state.identity);
       // The gateway adds the operator's channels to its own, so an operator's parity would hide it.
-      state.reader_parity ^= is_gateway_ && state.summary.is_leased() && session.has_peer(peer) &&
-                             session.get_channels().any();
+      if (is_gateway_ && state.summary.is_leased() && session.has_peer(peer) &&
+          session.get_channels().any()) {
+        peers_with_new_reader_.insert(peer);
+      }
       for (const auto& [event, identity] : state.summary.get_entries()) {
-        if (std::holds_alternative<Connected>(event.detail)) {
+        const bool is_connected_event = std::holds_alternative<Connected>(event.detail);
+        if (is_connected_event) {
           session.add_peer(peer, identity);
         }
         session.write_event(event);
+        // A client that attaches again has missed these. One that is being opened ignores the Gap.
+        if (const auto position = context_.positions.find({peer, event.epoch});
+            is_connected_event && position != context_.positions.end() &&
+            session.get_channels().any()) {
+          const SequenceNumber start = start_positions_.at(position->first);
+          session.write_event({peer, event.epoch, Gap{start, position->second - start}});
+        }
       }
     }
     session.write_reply(ipc::SubscriptionReply{});
@@ -332,7 +361,11 @@ class ClientPort final : public ApplicationPort {
   io::Timer timer_;
   TimerState timer_state_ = TimerState::idle;
   absl::node_hash_map<PeerId, PeerState> peers_;
+  std::set<PeerId> peers_with_new_reader_;
   SessionContext context_;
+  /// The first sequence number of each connection in `context_.positions`. An operator's daemon can
+  /// continue a connection of which its predecessor has delivered the earlier ones.
+  ConnectionPositions start_positions_;
   mutable std::map<ClientId, ClientSession> sessions_;  ///< Mutable for the cache of `Routes`.
   ClientId latest_client_ = 0;
 };

@@ -58,8 +58,16 @@ std::span<const gateway::PeerChange> GatewayService::change_peers(
     const std::string name = get_qualified_name(change.peer);
     const std::optional<PeerId> peer = gateway_->find_robot(name);
     auto entry = session_order_.lower_bound({name, PeerId{}});
-    if (peer && entry != session_order_.end() && entry->first == name && entry->second != peer) {
+    const bool has_session = entry != session_order_.end() && entry->first == name;
+    if (has_session && !peer) {
+      revoked_sessions_.insert(*entry);
+    } else if (has_session && entry->second != peer) {
       remove_session(entry);
+    } else if (has_session) {
+      revoked_sessions_.erase(*entry);
+    } else if (change.is_authorized && !revoked_sessions_.empty()) {
+      // The descriptors are reserved only for authorized peers.
+      remove_session(session_order_.find(*revoked_sessions_.begin()));
     }
   }
   return changes.subspan(slice.size());
@@ -199,6 +207,7 @@ GatewayService::SessionOrder::iterator GatewayService::remove_session(
     SessionOrder::iterator entry) {
   add_counters(other_counters_, ports_.remove_peer(entry->second));
   sessions_.erase(entry->second);
+  revoked_sessions_.erase(*entry);
   return session_order_.erase(entry);
 }
 

@@ -80,6 +80,7 @@ class GatewayService final : public Service, public PeerSender {
   io::Poller& poller_;
   absl::node_hash_map<PeerId, Session> sessions_;
   SessionOrder session_order_;          ///< By name.
+  SessionOrder revoked_sessions_;       ///< Those whose name is no longer authorized.
   std::vector<PeerId> readable_peers_;  ///< Those that the current pass has prefetched.
   /// The incomplete snapshot, and the first entry of `session_order_` that it may lack.
   Snapshot snapshot_;

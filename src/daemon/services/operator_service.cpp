@@ -67,15 +67,18 @@ class OperatorService final : public Service, public PeerSender {
   }
 
   SendResult send_batch(PeerId /*peer*/, Batch batch, const SendOptions& options) override {
-    const auto record_positions = [&](DatagramPosition position, std::uint64_t step) {
-      for (std::size_t index = 0; index < batch.size(); ++index, position.sequence += step) {
-        ports_.record_transmission(advance_token(options.token, index), position);
-      }
-    };
-    record_positions(takeover_.get_next_command_position(), 1);
+    // A larger batch is refused, and its entries would evict those of transmitted commands.
+    const std::size_t entry_count = batch.size() <= kMaxBatchSize ? batch.size() : 0;
+    DatagramPosition position = takeover_.get_next_command_position();
+    for (std::size_t index = 0; index < entry_count; ++index, position.sequence += 1) {
+      ports_.record_transmission(advance_token(options.token, index), position);
+    }
     const SendResult result = takeover_.send_commands(batch, options);
     if (!result) {
-      record_positions({}, 0);  // The next command gets the same number.
+      // The next command gets the same number. The newest entry goes first, which frees its slot.
+      for (std::size_t count = entry_count; count > 0; --count) {
+        ports_.record_transmission(advance_token(options.token, count - 1), {});
+      }
     }
     return result;
   }

@@ -84,7 +84,7 @@ void diagnose_datagrams(const PeerReport& peer, Messages& causes) {
                format_reasons<RefusalReason>(recent.refused));
   report_ratio(get_ratio(recent.unknown, recent.acknowledged), "of outgoing datagrams unconfirmed",
                peer.snapshot->state.outcomes.delivered == 0
-                   ? " (an application on another host needs trust_network)"
+                   ? " (an application on another host needs trust_network, and no closed port)"
                    : "");
 }
 

@@ -7,7 +7,9 @@
 #include "api/socket_endpoints.h"
 #include "daemon/channels/port_token.h"
 #include "daemon/common/logging.h"
+#include "runtime/io/background_thread.h"
 #include "runtime/io/clock.h"
+#include "runtime/log/log_config.h"
 #include "takeover/lease_policy.h"
 
 namespace mpdgram::daemon {
@@ -27,6 +29,21 @@ RobotConfig select_gateway(RobotConfig config, std::size_t gateway_index) {
   return config;
 }
 
+std::filesystem::path get_link_directory(const RobotConfig& config, std::size_t gateway_index) {
+  return config.state_directory / fmt::format("gateway-{}", gateway_index);
+}
+
+/// Each link applies retention to its own log, but an earlier takeover may have had more links.
+void delete_expired_segments_of_unused_links(const RobotConfig& config, std::size_t link_count) {
+  std::error_code error;
+  for (std::size_t index = link_count;
+       config.log_retention && exists(get_link_directory(config, index), error); ++index) {
+    log::Retention{get_link_directory(config, index) / log::kLogDirectoryName,
+                   *config.log_retention, std::make_shared<log::SegmentWriteTimes>()}
+        .delete_expired_segments(io::read_host_time(), std::chrono::system_clock::now());
+  }
+}
+
 }  // namespace
 
 Result<void> GatewayLinks::open_links(const RobotConfig& config) {
@@ -37,11 +54,21 @@ Result<void> GatewayLinks::open_links(const RobotConfig& config) {
   for (std::size_t index = 0; result && index < config.gateways.size(); ++index) {
     result = add_link(select_gateway(config, index));
   }
-  return result.map([this] { update_links(io::read_host_time()); });
+  return result.map([&] {
+    update_links(io::read_host_time());
+    if (config.log_retention) {
+      retention_thread_ = io::start_background_thread([config, link_count = links_.size()] {
+        delete_expired_segments_of_unused_links(config, link_count);
+      });
+    }
+  });
 }
 
 void GatewayLinks::update_links(TimePoint now) {
   const membership::Membership& membership = *store_->get_membership();
+  if (membership.get_next_timeout() != kNever) {
+    client_.handle_undecided_list(now);
+  }
   if (applied_revision_ == membership.get_revision() && now < next_update_time_) {
     return;
   }
@@ -96,7 +123,7 @@ Result<void> GatewayLinks::add_link(RobotConfig config) {
   config.policy =
       takeover::make_lease_policy(config.policy);  // Both legs of a takeover have precedence.
   const std::size_t gateway_index = links_.size();
-  config.state_directory /= fmt::format("gateway-{}", gateway_index);
+  config.state_directory = get_link_directory(config, gateway_index);
   if (!config.capture_file.empty() && gateway_index > 0) {
     config.capture_file += fmt::format(".{}", gateway_index);
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <thread>
 
 #include "api/internal_endpoint.h"
 #include "core/membership/gateway_groups.h"
@@ -56,6 +57,7 @@ class GatewayLinks {
   std::uint64_t applied_revision_ = 0;
   TimePoint next_update_time_ = TimePoint::min();
   std::map<std::uint64_t, GatewayLink> links_;
+  std::jthread retention_thread_;
 };
 
 }  // namespace mpdgram::daemon

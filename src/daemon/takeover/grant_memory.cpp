@@ -62,7 +62,8 @@ void GrantMemory::import_version_1_record(takeover::InstallationId installation,
   const SharedRecord source = GrantMemory{installation}.record_;
   if (const auto record = source.load_value<Version1Record>()) {
     store_grant(StoredGrant{record->session, record->operator_name, record->is_supervisor,
-                            record->is_held ? io::read_host_time() + lease_duration : TimePoint{}});
+                            record->is_held ? io::read_host_time() + lease_duration : TimePoint{},
+                            record->is_held});
     source.remove_value();
   }
 }

@@ -23,6 +23,13 @@ void TransmissionTable::add_entry(SendId send_id, const DatagramPosition& positi
   if (slots.empty()) {
     return;
   }
+  const std::size_t newest_index = (next_index_ + slots.size() - 1) % slots.size();
+  if (position.sequence == kNoSequence &&
+      slots[newest_index].send_id_end == std::uint64_t{send_id} + 1) {
+    slots[newest_index].send_id_end.store(0, std::memory_order_release);
+    next_index_ = newest_index;
+    return;
+  }
   Slot& slot = slots[std::exchange(next_index_, (next_index_ + 1) % slots.size())];
   slot.send_id_end.store(0, std::memory_order_release);
   slot.epoch.store(std::uint64_t{position.epoch}, std::memory_order_release);

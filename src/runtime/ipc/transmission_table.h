@@ -18,7 +18,8 @@ class TransmissionTable {
   /// Also succeeds for the smaller memory of a daemon of release 0.3.0.
   [[nodiscard]] static Result<TransmissionTable> map_memory(const io::FileDescriptor& memory);
 
-  /// For the daemon. Replaces the oldest entry. kNoSequence withdraws an earlier one of `send_id`.
+  /// For the daemon. Replaces the oldest entry. kNoSequence withdraws an earlier one of `send_id`,
+  /// and frees its slot if that is the newest.
   void add_entry(SendId send_id, const DatagramPosition& position);
   /// For the client.
   [[nodiscard]] std::map<SendId, DatagramPosition> read_entries() const;

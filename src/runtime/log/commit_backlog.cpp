@@ -1,9 +1,11 @@
 #include "runtime/log/commit_backlog.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
 
+#include "base/command_range.h"
 #include "base/logged_send_id.h"
 
 namespace mpdgram::log {
@@ -38,6 +40,39 @@ std::size_t merge_sent_records(std::vector<RangeRecord>& records) {
 }
 
 }  // namespace
+
+void retain_command_ranges(std::vector<EventRecord>& events) {
+  std::erase_if(events, [](const EventRecord& record) { return !decode_command_range(record); });
+  if (events.size() > kMaxRetainedCommandRangeCount) {
+    events.erase(events.begin(), events.end() - std::ptrdiff_t{kMaxRetainedCommandRangeCount});
+  }
+}
+
+std::set<ConnectionId> retain_sent_bounds(std::vector<RangeRecord>& ranges) {
+  // The indexes of the first and the last record, by connection and client.
+  std::map<std::pair<ConnectionId, std::uint64_t>, std::pair<std::size_t, std::size_t>> bounds;
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    if (const RangeRecord& record = ranges[index]; record.kind == RangeKind::sent) {
+      const auto id = decode_logged_send_id(record.first_send_id).value_or(DaemonSendId{});
+      bounds.try_emplace({record.connection_id, id.client}, index, index).first->second.second =
+          index;
+    }
+  }
+  std::set<std::size_t> indexes;
+  for (const auto& [key, bound] : bounds) {
+    indexes.insert({bound.first, bound.second});
+  }
+  while (indexes.size() > kMaxRetainedSentRecordCount) {
+    indexes.erase(indexes.begin());
+  }
+  std::set<ConnectionId> connection_ids;
+  for (std::size_t target_index = 0; const std::size_t index : indexes) {
+    connection_ids.insert(ranges[index].connection_id);
+    ranges[target_index++] = ranges[index];
+  }
+  ranges.resize(indexes.size());
+  return connection_ids;
+}
 
 void CommitBacklog::add_batch(WallTime time, LogBatch& batch, bool is_delayed) {
   if (!is_delayed || count_records(newest_.batch) == 0) {
@@ -80,14 +115,15 @@ void CommitBacklog::discard_send_ids() {
 void CommitBacklog::discard_records() {
   merge_commits();
   LogBatch& backlog = newest_.batch;
-  backlog.ranges.clear();
-  backlog.events.clear();
+  const std::set<ConnectionId> sender_ids = retain_sent_bounds(backlog.ranges);
+  retain_command_ranges(backlog.events);
   std::set<ConnectionId> closed_ids;
   for (const auto& record : backlog.closed) {
     closed_ids.insert(record.connection_id);
   }
-  std::erase_if(backlog.opened,
-                [&](const auto& record) { return closed_ids.erase(record.connection_id) > 0; });
+  std::erase_if(backlog.opened, [&](const auto& record) {
+    return !sender_ids.contains(record.connection_id) && closed_ids.erase(record.connection_id) > 0;
+  });
   std::erase_if(backlog.closed,
                 [&](const auto& record) { return !closed_ids.contains(record.connection_id); });
   record_count_ = count_records(backlog);

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string_view>
 #include <unordered_map>
 #include <vector>
 
@@ -13,6 +14,10 @@
 #include "core/wire/byte_io.h"
 
 namespace mpdgram::log {
+
+/// The subject of an EventKind::commands record that has the time of a ConnectionClosedRecord which
+/// its commit repeats from a failed one.
+inline constexpr std::string_view kClosedSubject = "closed";
 
 /// Every sequence number and send identifier of a valid record is less than this.
 inline constexpr SequenceNumber kSequenceLimit = std::uint64_t{1} << 62U;

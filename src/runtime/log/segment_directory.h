@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "mpdgram/result.h"
@@ -13,6 +14,8 @@
 namespace mpdgram::log {
 
 inline constexpr const char* kSegmentExtension = ".mlog";
+/// With a worker's index, the name of the state file that has its next SegmentName::segment_index.
+inline constexpr std::string_view kNextSegmentPrefix = "next-segment-";
 
 /// What the file name of a segment states.
 struct SegmentName {

@@ -54,15 +54,31 @@ std::optional<WallTime> read_last_commit_time(std::span<const std::byte> tail,
   return time;
 }
 
+/// A slow reader of a live segment can get the start of the padding, and then commits that have
+/// replaced its rest. Returns the size of `content` before such padding in the file's last block.
+std::size_t find_copied_padding(std::span<const std::byte> content, std::size_t file_offset) {
+  const std::size_t last_block = (file_offset + content.size() - 1) / AppendFile::kBlockSize;
+  for (std::size_t offset = 0; (offset = find_frame(content, offset)) < content.size();) {
+    offset += kFrameHeaderSize + parse_frame(content.subspan(offset)).value_or(content).size();
+    if ((file_offset + offset) / AppendFile::kBlockSize == last_block &&
+        offset + kFrameHeaderSize <= content.size() &&
+        std::ranges::max(content.subspan(offset, kFrameHeaderSize)) == std::byte{0}) {
+      return offset;
+    }
+  }
+  return content.size();
+}
+
 /// Sets the header, the times and the end of `file`, and reduces its size to that of the
 /// content.
-Result<void> read_header_and_tail(SegmentFile& file) {
+Result<void> read_header_and_tail(SegmentFile& file, const Result<std::uint64_t>& file_identity) {
   std::vector<std::byte> bytes(std::min(file.size, kTailSize));
   const std::size_t tail_offset = file.size - bytes.size();
   return read_at_offset(file.path, bytes, 0)
       .and_then([&] { return parse_segment_header(bytes); })
       .and_then([&](const std::optional<SegmentHeader>& header) {
         file.header = header;
+        file.is_original = header && file_identity && *file_identity == header->file_identity;
         if (header && bytes.size() > header->get_size() + kFrameHeaderSize) {
           wire::ByteReader payload{std::span{bytes}.subspan(header->get_size() + kFrameHeaderSize)};
           file.start_time = read_commit_time(payload, header->version);
@@ -71,7 +87,13 @@ Result<void> read_header_and_tail(SegmentFile& file) {
       })
       .map([&] {
         if (file.header) {
-          const SegmentTail tail = parse_segment_tail(*file.header, bytes);
+          SegmentTail tail = parse_segment_tail(*file.header, bytes);
+          if (!file.is_original && file.header->version >= kTrailerVersion &&
+              (!tail.end || tail.end == SegmentEnd::restored)) {
+            const auto content = std::span{bytes}.first(tail.content_size);
+            tail.content_size = find_copied_padding(content, tail_offset);
+            std::ranges::fill(content.subspan(tail.content_size), std::byte{0});
+          }
           file.size = tail_offset + tail.content_size;
           file.end = tail.end;
           file.end_time = read_last_commit_time(bytes, file.header->version);
@@ -147,13 +169,8 @@ Result<SegmentFile> inspect_segment(const std::filesystem::path& path) {
                       kMaxFileSize);
   }
   SegmentFile segment{.path = path, .size = size, .has_writer = has_writer};
-  return read_header_and_tail(segment)
-      .map([&] {
-        const auto file_identity = read_file_identity(*file);
-        segment.is_original =
-            segment.header && file_identity && *file_identity == segment.header->file_identity;
-        return segment;
-      })
+  return read_header_and_tail(segment, read_file_identity(*file))
+      .map([&] { return segment; })
       .map_error(make_error_prefixer(path));
 }
 

@@ -54,8 +54,9 @@ Result<std::uint64_t> read_file_identity(const io::FileDescriptor& file) {
   return creation_time_ns ^ std::rotl(std::uint64_t{status.stx_ino}, 32);
 }
 
-void recover_segments(const std::filesystem::path& log_directory) {
-  (void)list_log_directory(log_directory).map([](const auto& segments) {
+bool recover_segments(const std::filesystem::path& log_directory) {
+  bool has_open_segment = false;
+  (void)list_log_directory(log_directory).map([&](const auto& segments) {
     for (const auto& [name, path] : segments) {
       const SegmentName& newest =
           std::prev(segments.lower_bound({name.worker_index + 1, 0}))->first;
@@ -66,6 +67,7 @@ void recover_segments(const std::filesystem::path& log_directory) {
       if (!file || !file->header || file->header->version < kTrailerVersion || file->has_writer) {
         continue;
       }
+      has_open_segment |= !file->end && file->is_original;
       // A backup may have been taken after a crash's recovery, and before the next segment.
       const bool is_newest = name.segment_index == newest.segment_index;
       if (!file->end || (is_newest && file->end == SegmentEnd::interrupted)) {
@@ -73,6 +75,7 @@ void recover_segments(const std::filesystem::path& log_directory) {
       }
     }
   });
+  return has_open_segment;
 }
 
 }  // namespace mpdgram::log

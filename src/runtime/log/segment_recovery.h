@@ -16,7 +16,8 @@ namespace mpdgram::log {
 
 /// Appends the trailer `interrupted` or `restored` to the recent segments of `log_directory` that
 /// have neither a trailer nor a writer. A worker's newest segment changes from `interrupted` to
-/// `restored` if it is a copy. A failure leaves the segment for the next call.
-void recover_segments(const std::filesystem::path& log_directory);
+/// `restored` if it is a copy. A failure leaves the segment for the next call. Returns true if an
+/// original lacked its trailer, which shows a crash.
+bool recover_segments(const std::filesystem::path& log_directory);
 
 }  // namespace mpdgram::log

@@ -4,14 +4,18 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <random>
 
 #include <fmt/format.h>
 
+#include "base/command_range.h"
 #include "base/error.h"
 #include "runtime/io/clock.h"
+#include "runtime/log/commit_backlog.h"
 #include "runtime/log/counter_file.h"
 #include "runtime/log/durable_file.h"
+#include "runtime/log/run_marker.h"
 #include "runtime/log/segment_directory.h"
 #include "runtime/log/segment_recovery.h"
 
@@ -21,7 +25,7 @@ SegmentWriter::SegmentWriter(LogConfig config)
     : config_(std::move(config)),
       log_directory_(config_.state_directory / kLogDirectoryName),
       index_path_(config_.state_directory /
-                  fmt::format("next-segment-{:03}", config_.worker_index)),
+                  fmt::format("{}{:03}", kNextSegmentPrefix, config_.worker_index)),
       free_space_(log_directory_) {
   if (config_.retention) {
     retention_.emplace(log_directory_, *config_.retention, config_.write_times);
@@ -46,6 +50,7 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
     if (is_intact) {
       previous_file_.reset();
     } else {
+      touch_run_marker(config_.state_directory);
       finish_segments();
     }
   }
@@ -55,7 +60,12 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
   auto result = segment_ ? Result<void>{} : lock_directory().map([this] { apply_retention(); });
   result = result.and_then([this] { return check_free_space(); }).and_then([&] {
     return segment_ ? commit_to_open_segment(time, batch)
-                    : commit_to_new_segment(time, batch).map([this] { finish_segments(); });
+                    : commit_to_new_segment(time, batch).map([this] {
+                        // This segment shows a crash from now on, and the marker's time would
+                        // precede its commits.
+                        clear_run_marker_time(config_.state_directory);
+                        finish_segments();
+                      });
   });
   has_failed_ = !result;
   if (!result && segment_) {
@@ -69,11 +79,53 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
   }
   for (const auto& record : batch.opened) {
     open_connections_[record.connection_id] = record;
+    latest_connection_id_ = record.connection_id;
   }
+  update_retained_records(time, batch);
   for (const auto& record : batch.closed) {
     open_connections_.erase(record.connection_id);
   }
   return result;
+}
+
+void SegmentWriter::update_retained_records(WallTime time, const LogBatch& batch) {
+  has_takeover_ = has_takeover_ || std::ranges::any_of(batch.events, [](const EventRecord& record) {
+                    return decode_pending_commands(record).has_value();
+                  });
+  if (!has_failed_) {
+    retained_events_.clear();
+    retained_ranges_.clear();
+    retained_connections_.clear();
+    return;
+  }
+  retained_events_.insert(retained_events_.end(), batch.events.begin(), batch.events.end());
+  retain_command_ranges(retained_events_);
+  // An operator's applications know a command by the number in its CommandRange.
+  if (!has_takeover_) {
+    retained_ranges_.insert(retained_ranges_.end(), batch.ranges.begin(), batch.ranges.end());
+  }
+  std::set<ConnectionId> connection_ids = retain_sent_bounds(retained_ranges_);
+  if (!retained_events_.empty()) {
+    connection_ids.insert(latest_connection_id_);  // Only an opening record names the operator.
+  }
+  for (const auto& [connection_id, record] : open_connections_) {
+    retained_connections_.try_emplace(connection_id, RetainedConnection{.opened = record});
+  }
+  for (const auto& record : batch.closed) {
+    if (const auto entry = retained_connections_.find(record.connection_id);
+        entry != retained_connections_.end()) {
+      entry->second.closed = record;
+      entry->second.close_time = time;
+    }
+  }
+  std::erase_if(retained_connections_,
+                [&](const auto& entry) { return !connection_ids.contains(entry.first); });
+}
+
+Result<void> SegmentWriter::record_crash(WallTime time) {
+  return check_free_space().and_then([&] { return commit_to_new_segment(time, {}); }).map([this] {
+    segment_->end = SegmentEnd::interrupted;
+  });
 }
 
 Duration SegmentWriter::get_min_commit_interval() const {
@@ -164,6 +216,20 @@ Result<void> SegmentWriter::commit_to_open_segment(WallTime time, const LogBatch
 
 Result<void> SegmentWriter::commit_to_new_segment(WallTime time, const LogBatch& batch) {
   LogBatch first_batch = batch;
+  first_batch.events.insert(first_batch.events.begin(), retained_events_.begin(),
+                            retained_events_.end());
+  first_batch.ranges.insert(first_batch.ranges.begin(), retained_ranges_.begin(),
+                            retained_ranges_.end());
+  for (const auto& [connection_id, connection] : retained_connections_) {
+    if (connection.closed) {
+      first_batch.opened.insert(first_batch.opened.begin(), connection.opened)->is_repeated = true;
+      first_batch.closed.push_back(*connection.closed);
+      first_batch.events.push_back({.connection_id = connection_id,
+                                    .kind = EventKind::commands,
+                                    .subject = std::string{kClosedSubject},
+                                    .time = connection.close_time});
+    }
+  }
   for (const auto& [connection_id, record] : open_connections_) {
     first_batch.opened.emplace_back(record).is_repeated = true;
   }

@@ -30,8 +30,11 @@ class SegmentWriter {
   /// Calls Retention::observe_segments.
   void observe_segments();
   /// Succeeds once the records of `batch` are durable. An empty one is written only after a
-  /// failure.
+  /// failure. The next commit repeats what retain_command_ranges and retain_sent_bounds keep of a
+  /// failed one.
   [[nodiscard]] Result<void> commit_batch(WallTime time, const LogBatch& batch);
+  /// Writes an interrupted segment with one empty commit at `time`. Must be the only write.
+  [[nodiscard]] Result<void> record_crash(WallTime time);
   /// Returns how long after the start of a commit the next one should start at the earliest.
   [[nodiscard]] Duration get_min_commit_interval() const;
 
@@ -49,7 +52,15 @@ class SegmentWriter {
   /// Bounds the descriptors. recover_segments gives the others a trailer at the next start.
   static constexpr std::size_t kMaxUnfinishedSegmentCount = 4;
 
+  struct RetainedConnection {
+    ConnectionOpenedRecord opened;
+    std::optional<ConnectionClosedRecord> closed;
+    WallTime close_time;  ///< Of the failed commit with `closed`.
+  };
+
   [[nodiscard]] Result<void> check_free_space(std::uint64_t write_size = 0);
+  /// Keeps what the next commit repeats of `batch` if its commit has failed.
+  void update_retained_records(WallTime time, const LogBatch& batch);
   [[nodiscard]] bool needs_rotation() const;
   /// Moves the current segment to `unfinished_segments_`.
   void end_segment();
@@ -67,10 +78,17 @@ class SegmentWriter {
   /// Stores `next_segment_index_`, so that the series continues after the segments were archived.
   std::filesystem::path index_path_;
   std::uint64_t next_segment_index_ = 0;
-  bool has_failed_ = false;  ///< The latest commit.
+  bool has_failed_ = false;    ///< The latest commit.
+  bool has_takeover_ = false;  ///< Whether a batch has had an operator's PendingCommands.
   FreeSpaceMonitor free_space_;
   std::optional<Retention> retention_;
   std::map<ConnectionId, ConnectionOpenedRecord> open_connections_;
+  /// The CommandRange records of the failed commits since the latest successful one.
+  std::vector<EventRecord> retained_events_;
+  std::vector<RangeRecord> retained_ranges_;  ///< Likewise, the result of retain_sent_bounds.
+  /// The connections of `retained_ranges_`, and the latest one for `retained_events_`.
+  std::map<ConnectionId, RetainedConnection> retained_connections_;
+  ConnectionId latest_connection_id_{};  ///< Of the latest ConnectionOpenedRecord.
   std::optional<Segment> segment_;
   /// They lack their trailer or their name. Each start of a segment and the exit try again.
   std::list<Segment> unfinished_segments_;

@@ -33,7 +33,7 @@ CommandResolver::CommandResolver(const SegmentIndex& log_index, const Coverage& 
       finding.connection.epoch = takeover.commands.epoch;
       finding.range = {.first_sequence = takeover.commands.first_sequence,
                        .count = takeover.commands.count};
-      if (coverage.ends_in_copy(*takeover.connection, Role::robot)) {
+      if (coverage.outlasts_log(*takeover.connection, Role::robot)) {
         finding.range.resolution = Resolution::received;
       }
       if (coverage.ends_in_crash(*takeover.connection, Role::robot)) {
@@ -43,9 +43,13 @@ CommandResolver::CommandResolver(const SegmentIndex& log_index, const Coverage& 
       pending_sequences_ += get_interval(finding, kMaxUnloggedCount);
     }
   }
+  for (const UnmatchedCommands& commands : log_index.unmatched_commands) {
+    unmatched_sequences_ += make_interval(commands.range.first_sequence, commands.range.count);
+  }
 }
 
 void CommandResolver::add_finding(const Finding& finding) {
+  unmatched_sequences_ -= get_interval(finding);
   pending_sequences_ -= get_interval(finding);
   if (finding.range.resolution != Resolution::indeterminate) {
     visitor_(finding);
@@ -57,7 +61,28 @@ void CommandResolver::add_finding(const Finding& finding) {
   }
 }
 
+void CommandResolver::add_unmatched_findings() {
+  for (auto [range, segment_index, connection] : log_index_.unmatched_commands) {
+    if (const auto start = log_index_.takeover_starts.find(segment_index);
+        !connection && start != log_index_.takeover_starts.end()) {
+      connection = log_index_.takeovers.at(start->second).connection;
+    }
+    if (!connection) {
+      continue;  // Nothing names the operator.
+    }
+    Finding finding = make_finding(log_index_, *connection);
+    finding.connection.epoch = range.epoch;
+    for (const auto& sequences :
+         select_sequences(unmatched_sequences_, make_interval(range.first_sequence, range.count))) {
+      finding.range = {Resolution::indeterminate, boost::icl::first(sequences),
+                       boost::icl::length(sequences)};
+      add_finding(finding);
+    }
+  }
+}
+
 void CommandResolver::finish_findings() {
+  add_unmatched_findings();
   resolve_deferred_findings();
   const Settlements settlements = read_settlements(pending_sequences_);
   for (const Finding& finding : pending_findings_) {

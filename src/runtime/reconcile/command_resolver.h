@@ -9,7 +9,8 @@
 namespace mpdgram::reconcile {
 
 /// Resolves from the robots' logs those commands of operators that the gateways' logs leave
-/// indeterminate, and those that had no outcome when their operator's log ended.
+/// indeterminate, those whose `sent` record is missing, and those that had no outcome when their
+/// operator's log ended.
 class CommandResolver {
  public:
   /// `visitor` gets the results, and `log_index` must outlive the object.
@@ -33,6 +34,8 @@ class CommandResolver {
   /// Likewise, and then reports what a crashed operator may have sent after those.
   void report_open_end(Finding finding, const SequenceSet& sequences,
                        const Settlements& settlements) const;
+  /// Adds a finding for each of `unmatched_sequences_`.
+  void add_unmatched_findings();
   void resolve_deferred_findings();
 
   const SegmentIndex& log_index_;
@@ -40,7 +43,8 @@ class CommandResolver {
   std::vector<Finding> deferred_findings_;
   /// One for each takeover. Its resolution is `received` if the log may have later outcomes.
   std::vector<Finding> pending_findings_;
-  SequenceSet pending_sequences_;  ///< Of those and later commands, unless reported.
+  SequenceSet pending_sequences_;    ///< Of those and later commands, unless reported.
+  SequenceSet unmatched_sequences_;  ///< Of SegmentIndex::unmatched_commands, unless reported.
   /// The first pending command of each takeover whose operator has crashed.
   std::set<SequenceNumber> crashed_takeovers_;
 };

@@ -1,5 +1,7 @@
 #include "runtime/reconcile/coverage.h"
 
+#include "runtime/log/log_config.h"
+
 namespace mpdgram::reconcile {
 namespace {
 
@@ -20,21 +22,46 @@ bool is_crash_excluded(const log::SegmentFile& file, const log::SegmentFile& lat
          (latest.end || latest.has_writer || (latest.is_original && !file.is_original));
 }
 
+/// An archive may lack the directories of an operator's links, and an idle link logs no takeover.
+bool is_of_operator(const SegmentIndex& log_index, const ConnectionIndex& connection) {
+  // A gateway logs get_qualified_name, which has no slash for a robot.
+  return connection.names.robot.starts_with("operator/") ||
+         connection.names.robot.starts_with("supervisor/") ||
+         std::ranges::any_of(connection.appearances[Role::robot], [&](const Appearance& each) {
+           return log_index.takeover_starts.contains(each.segment_index) ||
+                  is_of_operator_link(log_index.segments[each.segment_index].file);
+         });
+}
+
+/// Returns the directory below which all series of the writer of `file` are. An operator's link to
+/// one gateway can have another `gateway-N` directory in each run.
+std::filesystem::path get_series_root(const log::SegmentFile& file) {
+  return is_of_operator_link(file) ? get_log_parent(file).parent_path()
+                                   : std::filesystem::path{file.get_directory()};
+}
+
+/// Returns the `log` directory of each link in an operator's `state_directory`.
+std::vector<std::filesystem::path> list_link_logs(const std::filesystem::path& state_directory) {
+  std::vector<std::filesystem::path> directories;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry{state_directory, error}, end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename().string().starts_with("gateway-")) {
+      directories.push_back(entry->path() / log::kLogDirectoryName);
+    }
+  }
+  return directories;
+}
+
 }  // namespace
 
 Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot) : log_index_(log_index) {
   add_segments(is_snapshot);
-  if (is_snapshot) {
-    for (const CorruptRange& range : log_index.input.corrupt_ranges) {
-      corrupt_copies_.insert(range.path.string());
-    }
-  }
+  find_corrupt_copies(is_snapshot);
   find_holes();
   classify_logs();
   for (const auto& [key, connection] : log_index.connections) {
-    const std::vector<Appearance>& appearances = connection.appearances[Role::robot];
-    if (!appearances.empty() &&
-        is_of_operator_link(log_index.segments[appearances.front().segment_index].file)) {
+    if (is_of_operator(log_index, connection)) {
       operator_keys_.insert(key.robot_key);
     }
   }
@@ -81,6 +108,9 @@ void Coverage::add_segments(bool is_snapshot) {
 void Coverage::add_segment(std::size_t index, bool is_snapshot) {
   SegmentState state{.tail = classify_tail(index, is_snapshot), .chain_start = index};
   const auto predecessor = log_index_.segments[index].predecessor;
+  if (predecessor) {
+    states_[*predecessor].has_successor = true;
+  }
   if (predecessor && states_[*predecessor].tail != Tail::partial) {
     SegmentState& previous = states_[*predecessor];
     if (is_empty(index) && state.tail == Tail::crashed) {
@@ -98,17 +128,50 @@ void Coverage::add_segment(std::size_t index, bool is_snapshot) {
   states_.push_back(state);
 }
 
+void Coverage::find_corrupt_copies(bool is_snapshot) {
+  for (const CorruptRange& range : log_index_.input.corrupt_ranges) {
+    corrupt_copies_.insert(range.path.string());
+  }
+  for (std::size_t index = 0; index < states_.size() && !is_snapshot; ++index) {
+    const log::SegmentFile& file = log_index_.segments[index].file;
+    if (states_[index].tail != Tail::partial || file.has_writer) {
+      corrupt_copies_.erase(file.path);
+    }
+  }
+}
+
 void Coverage::find_holes() {
   // The next index and the latest start time of each directory and worker.
   std::map<std::pair<std::filesystem::path, std::size_t>, std::pair<std::uint64_t, WallTime>>
       series;
+  std::map<std::filesystem::path, std::filesystem::path> roots;  // By directory.
+  std::set<std::filesystem::path> operator_roots;
   for (const auto& [file, name, predecessor] : log_index_.segments) {
-    auto& [next_index, time] = series[{file.get_directory(), name.worker_index}];
+    const auto directory = std::filesystem::absolute(file.path).lexically_normal().parent_path();
+    const std::filesystem::path root = get_series_root(file);
+    auto& [next_index, time] = series[{directory, name.worker_index}];
     if (name.segment_index > next_index) {
-      holes_.insert({file.get_directory(), {time, file.start_time.value_or(WallTime::max())}});
+      holes_.insert({root, {time, file.start_time.value_or(WallTime::max())}});
     }
     next_index = name.segment_index + 1;
     time = file.start_time.value_or(time);
+    roots[directory] = root;
+    if (is_of_operator_link(file)) {
+      operator_roots.insert(root);
+    }
+  }
+  for (const std::filesystem::path& root : operator_roots) {
+    for (const std::filesystem::path& directory : list_link_logs(root)) {
+      roots[directory] = root;
+    }
+  }
+  for (const auto& [directory, root] : roots) {
+    for (const SeriesEnd& end : read_series_ends(directory)) {
+      const auto& [next_index, time] = series[{directory, end.next_name.worker_index}];
+      if (end.next_name.segment_index > next_index) {
+        holes_.insert({root, {time, end.time}});
+      }
+    }
   }
 }
 
@@ -228,20 +291,45 @@ SequenceInterval Coverage::get_unlogged_sends(const ConnectionKey& key, Role sen
   return {logged_end, log::kSequenceLimit};
 }
 
+std::vector<SequenceInterval> Coverage::get_transmitted_sequences(const ConnectionKey& key,
+                                                                  Role sender) const {
+  std::vector<SequenceInterval> intervals;
+  const Appearance* previous = nullptr;
+  bool is_continuous = false;  // Whether the inputs have every segment since `logged_end`.
+  SequenceNumber logged_end = 0;
+  for (const Appearance& appearance : log_index_.connections.at(key).appearances[sender]) {
+    is_continuous = previous == nullptr ? !appearance.is_repeated
+                                        : is_continuous && is_successor(previous->segment_index,
+                                                                        appearance.segment_index);
+    if (const SequenceNumber end = appearance.sent_by[sender].sequences.end; end > logged_end) {
+      intervals.push_back({is_continuous ? logged_end : appearance.first_sent, end});
+      is_continuous = true;
+      logged_end = end;
+    }
+    previous = &appearance;
+  }
+  return intervals;
+}
+
 bool Coverage::outlasts_log(const ConnectionKey& key, Role writer) const {
   const ConnectionIndex& connection = log_index_.connections.at(key);
+  const auto [endpoint, robot_key, epoch] = make_epoch_key(key, writer);
+  const auto end = appearances_.upper_bound({endpoint, robot_key, Epoch{~std::uint64_t{0}}});
   if (!connection.appearances[writer].empty()) {
     const std::size_t index = connection.appearances[writer].back().segment_index;
     const log::SegmentName& name = log_index_.segments[index].name;
+    // Each link of an operator has its own series of segments.
+    const bool is_last =
+        name.segment_index == last_segment_indexes_.at({endpoint, name.worker_index}) ||
+        (writer == Role::robot && operator_keys_.contains(key.robot_key) &&
+         !states_[index].has_successor &&
+         std::prev(end)->second == &connection.appearances[writer]);
     return ends_in_copy(key, writer) ||
-           (!connection.reset_reasons[writer] && states_[index].tail == Tail::finished &&
-            name.segment_index ==
-                last_segment_indexes_.at({{writer, key.get_key(writer)}, name.worker_index}));
+           (!connection.reset_reasons[writer] && states_[index].tail == Tail::finished && is_last);
   }
-  const auto [endpoint, robot_key, epoch] = make_epoch_key(key, writer);
   const auto first = appearances_.lower_bound({endpoint, robot_key, Epoch{}});
   const auto next = appearances_.lower_bound({endpoint, robot_key, epoch});
-  if (next != appearances_.upper_bound({endpoint, robot_key, Epoch{~std::uint64_t{0}}})) {
+  if (next != end) {
     return false;
   }
   // The connection follows all that the log has, unless the writer had no time to commit it.
@@ -280,10 +368,7 @@ bool Coverage::ends_in_crash(const ConnectionKey& key, Role writer) const {
 bool Coverage::has_open_end(const ConnectionKey& key, Role sender) const {
   const ConnectionIndex& connection = log_index_.connections.at(key);
   const std::vector<Appearance>& appearances = connection.appearances[sender];
-  const auto has_takeover = [this](const Appearance& appearance) {
-    return log_index_.takeover_starts.contains(appearance.segment_index);
-  };
-  if (connection.reset_reasons[sender] || std::ranges::any_of(appearances, has_takeover) ||
+  if (connection.reset_reasons[sender] ||
       (sender == Role::robot && operator_keys_.contains(key.robot_key))) {
     return false;
   }
@@ -352,9 +437,23 @@ bool Coverage::is_lost_in_crash(const EpochKey& key) const {
   }
   const std::size_t before = std::prev(next)->second->back().segment_index;
   const std::size_t after = next->second->front().segment_index;
+  // In a run between the two, an operator's link to this gateway may have had another directory.
   return states_[before].chain_start == states_[after].chain_start &&
          states_[before].earlier_crash_count < states_[after].earlier_crash_count &&
-         !may_lack_run(before, after);
+         !may_lack_run(before, after) &&
+         !(endpoint.first == Role::robot && operator_keys_.contains(endpoint.second) &&
+           has_intact_segment_between(before, after));
+}
+
+bool Coverage::has_intact_segment_between(std::size_t earlier_index,
+                                          std::size_t later_index) const {
+  for (auto index = log_index_.segments[later_index].predecessor; index && *index > earlier_index;
+       index = log_index_.segments[*index].predecessor) {
+    if (!is_empty(*index)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool Coverage::may_lack_run(std::size_t earlier_index, std::size_t later_index) const {
@@ -365,7 +464,7 @@ bool Coverage::may_lack_run(std::size_t earlier_index, std::size_t later_index) 
       return true;
     }
   }
-  const auto [first, end] = holes_.equal_range(segments[later_index].file.get_directory());
+  const auto [first, end] = holes_.equal_range(get_series_root(segments[later_index].file));
   return std::any_of(first, end, [&](const auto& hole) {
     return hole.second.first <= segments[later_index].file.start_time &&
            hole.second.second >= segments[earlier_index].file.start_time;

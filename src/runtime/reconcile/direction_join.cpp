@@ -56,7 +56,7 @@ struct Evidence {
   StatementCursor gap;
   StatementCursor covered;
   StatementCursor unlogged;
-  StatementCursor transmitted;  ///< Without a `sent` record.
+  StatementCursor transmitted;  ///< With or without a `sent` record.
   StatementCursor after_close;
 
   SequenceNumber advance_to(SequenceNumber position) {
@@ -114,6 +114,13 @@ DirectionJoin::DirectionJoin(SequenceInterval window, std::span<const SequenceIn
   }
 }
 
+void DirectionJoin::add_transmissions(SequenceInterval sequences) {
+  sequences = {std::max(sequences.first, window_.first), std::min(sequences.end, window_.end)};
+  if (sequences.first < sequences.end) {
+    transmissions_.push_back({sequences});
+  }
+}
+
 void DirectionJoin::add_record(LogTime time, const RangeRecord& record) {
   Statement statement{{std::max(record.first_sequence, window_.first),
                        std::min(record.first_sequence + record.count, window_.end)}};
@@ -144,7 +151,7 @@ void DirectionJoin::resolve_ranges(const RangeVisitor& visitor) const {
                     .gap = make_cursor(RangeKind::gap),
                     .covered = StatementCursor{covered_},
                     .unlogged = StatementCursor{{Statement{unlogged_sends_}}},
-                    .transmitted = StatementCursor{{Statement{unlogged_transmissions_}}},
+                    .transmitted = StatementCursor{transmissions_},
                     .after_close = StatementCursor{{Statement{undelivered_}}}};
   std::vector<ResolvedRange> ranges;
   for (SequenceNumber first = 0, end = 0; first < log::kSequenceLimit; first = end) {

@@ -30,10 +30,8 @@ class DirectionJoin {
 
   /// The receiver closed the connection, and delivered nothing from `first` on.
   void set_first_undelivered(SequenceNumber first) { undelivered_ = {first, log::kSequenceLimit}; }
-  /// The sender's log ends before `first`, so the rest of the window was sent without a record.
-  void set_first_unlogged(SequenceNumber first) {
-    unlogged_transmissions_ = {std::max(first, window_.first), window_.end};
-  }
+  /// The part of `sequences` in the window was transmitted, even if it has no `sent` record.
+  void add_transmissions(SequenceInterval sequences);
   void discard_coverage() { covered_.clear(); }
   /// Ignores the part of `record` outside the window.
   void add_record(LogTime time, const RangeRecord& record);
@@ -44,7 +42,7 @@ class DirectionJoin {
   SequenceInterval window_;
   std::vector<Statement> covered_;
   SequenceInterval unlogged_sends_;
-  SequenceInterval unlogged_transmissions_;
+  std::vector<Statement> transmissions_;
   SequenceInterval undelivered_;
   std::array<std::vector<Statement>, kSequencedKindCount> statements_by_kind_;
 };

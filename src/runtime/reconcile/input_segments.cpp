@@ -1,10 +1,12 @@
 #include "runtime/reconcile/input_segments.h"
 
 #include <algorithm>
+#include <charconv>
 #include <map>
 #include <tuple>
 
 #include "base/error.h"
+#include "runtime/log/counter_file.h"
 #include "runtime/log/file_search.h"
 #include "runtime/log/log_config.h"
 
@@ -55,6 +57,15 @@ void remove_corrupt_copies(std::vector<InputSegment>& copies, SkippedInput& skip
 }
 
 std::vector<InputSegment> merge_copies(std::vector<InputSegment> copies) {
+  // Of equal copies, one in a state directory has the files for read_series_ends beside it.
+  std::map<std::string, bool> has_series_ends;
+  std::ranges::stable_partition(copies, [&](const InputSegment& copy) {
+    const auto [entry, is_new] = has_series_ends.try_emplace(copy.file.get_directory());
+    if (is_new) {
+      entry->second = !read_series_ends(entry->first).empty();
+    }
+    return entry->second;
+  });
   // Of equally long copies, one that the writer finished tells most.
   std::ranges::stable_sort(copies, {}, [](const InputSegment& copy) {
     return std::tuple{copy.name, ~copy.file.size, !copy.file.has_writer, !copy.file.end,
@@ -101,6 +112,30 @@ std::filesystem::path get_log_parent(const log::SegmentFile& file) {
 bool is_of_operator_link(const log::SegmentFile& file) {
   return file.header && file.header->role == log::Role::robot &&
          get_log_parent(file).filename().string().starts_with("gateway-");
+}
+
+std::vector<SeriesEnd> read_series_ends(const std::filesystem::path& directory) {
+  std::vector<SeriesEnd> ends;
+  std::error_code error;
+  const auto path =
+      std::filesystem::absolute(directory / "", error).lexically_normal().parent_path();
+  if (path.filename() != log::kLogDirectoryName) {
+    return ends;
+  }
+  for (std::filesystem::directory_iterator entry{path.parent_path(), error}, end; entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    const char* const name_end = name.data() + name.size();
+    std::size_t worker_index = 0;
+    if (name.starts_with(log::kNextSegmentPrefix) &&
+        std::from_chars(name.data() + log::kNextSegmentPrefix.size(), name_end, worker_index).ptr ==
+            name_end) {
+      const auto time = std::chrono::file_clock::to_sys(entry->last_write_time(error));
+      ends.push_back({{worker_index, log::read_counter_file(entry->path())},
+                      error ? WallTime::max() : std::chrono::ceil<WallTime::duration>(time)});
+    }
+  }
+  return ends;
 }
 
 Result<std::vector<InputSegment>> find_input_segments(std::span<const std::filesystem::path> paths,

@@ -42,4 +42,13 @@ struct InputSegment {
 /// Returns true if `file` is in an operator's state directory, which has one log per gateway.
 [[nodiscard]] bool is_of_operator_link(const log::SegmentFile& file);
 
+/// What the file `next-segment-WORKER` of a state directory shows.
+struct SeriesEnd {
+  log::SegmentName next_name;
+  WallTime time;  ///< When the worker's last segment began, or later in a copy.
+};
+
+/// Returns nothing for an archive, which is any `directory` whose name is not `log`.
+[[nodiscard]] std::vector<SeriesEnd> read_series_ends(const std::filesystem::path& directory);
+
 }  // namespace mpdgram::reconcile

@@ -52,8 +52,13 @@ class Pass {
       }
       if (coverage.has_open_end(*window.key, window.sender) &&
           coverage.has_last_logged_send(*window.key, window.sender)) {
-        join.set_first_unlogged(
-            log_index.connections.at(*window.key).find_logged_end(window.sender, window.sender));
+        join.add_transmissions(
+            {log_index.connections.at(*window.key).find_logged_end(window.sender, window.sender),
+             log::kSequenceLimit});
+      }
+      for (const SequenceInterval& sequences :
+           coverage.get_transmitted_sequences(*window.key, window.sender)) {
+        join.add_transmissions(sequences);
       }
     }
   }

@@ -20,7 +20,7 @@ SequenceSet map_to_source(const RelayedRange& range, const SequenceSet& target_s
 void RelayResolver::add_finding(const Finding& finding) {
   if (finding.range.resolution != Resolution::indeterminate || finding.sender != Role::robot ||
       finding.range.count == 0 ||
-      !log_index_.relay_segment_indexes.contains(make_leg_key(finding.connection))) {
+      !log_index_.relay_segment_indexes.contains(make_leg_key(log_index_, finding.connection))) {
     visitor_(finding);
     return;
   }
@@ -33,7 +33,7 @@ void RelayResolver::add_finding(const Finding& finding) {
 void RelayResolver::flush_findings() {
   Legs sources;
   for (const Finding& finding : deferred_findings_) {
-    sources[make_leg_key(finding.connection)].sequences += get_interval(finding);
+    sources[make_leg_key(log_index_, finding.connection)].sequences += get_interval(finding);
   }
   const auto ranges = read_ranges(sources);
   Legs targets;
@@ -43,7 +43,7 @@ void RelayResolver::flush_findings() {
   }
   std::set<LegKey> found_targets;
   for (const auto& [key, connection] : log_index_.connections) {
-    const auto target = targets.find(make_leg_key(key));
+    const auto target = targets.find(make_leg_key(log_index_, key));
     if (target == targets.end()) {
       continue;
     }
@@ -62,7 +62,7 @@ void RelayResolver::flush_findings() {
     }
   }
   for (const Finding& finding : std::exchange(deferred_findings_, {})) {
-    report_parts(finding, sources.at(make_leg_key(finding.connection)));
+    report_parts(finding, sources.at(make_leg_key(log_index_, finding.connection)));
   }
 }
 

@@ -11,6 +11,15 @@
 namespace mpdgram::reconcile {
 namespace {
 
+void add_key_alias(SegmentIndex& log_index, const PublicKey& gateway_key,
+                   const PublicKey& other_gateway_key) {
+  const PublicKey key = log_index.get_canonical_key(gateway_key);
+  if (const PublicKey other_key = log_index.get_canonical_key(other_gateway_key);
+      key != other_key) {
+    log_index.gateway_key_aliases[std::max(key, other_key)] = std::min(key, other_key);
+  }
+}
+
 /// Adds the commits of one segment to a SegmentIndex.
 class SegmentIndexer {
  public:
@@ -38,6 +47,7 @@ class SegmentIndexer {
       add_refused_commands(command_ranges);
     }
     add_refused_commands(command_ranges_);
+    add_unmatched_commands();
     command_ranges = std::exchange(command_ranges_, {});
     return damage;
   }
@@ -110,6 +120,31 @@ class SegmentIndexer {
             CommandRange{range.epoch, range.first_sequence + offset, first_id,
                          boost::icl::length(ids), range.first_logged_id + offset});
       }
+      // The frame of a failed commit may be readable, and then the next segment repeats `range`.
+      refused_ids_ -= make_send_id_interval(range.first_send_id, range.count);
+    }
+  }
+
+  /// Reads the segment again, so that only an operator's costs the set of its send identifiers.
+  void add_unmatched_commands() {
+    if (command_ranges_.empty()) {
+      return;
+    }
+    boost::icl::interval_set<std::uint64_t> sent_ids;
+    std::ignore = log::read_segment(file_, [&](const log::Commit& commit) {
+      for (const RangeRecord& record : commit.batch.ranges) {
+        if (record.kind == RangeKind::sent && cursors_.contains(record.connection_id)) {
+          sent_ids += make_send_id_interval(record.first_send_id, record.count);
+        }
+      }
+    });
+    const auto connection =
+        cursors_.empty() ? std::nullopt : std::optional{cursors_.begin()->second.key};
+    for (const CommandRange& range : command_ranges_) {
+      if (!boost::icl::contains(sent_ids,
+                                make_send_id_interval(range.first_logged_id, range.count))) {
+        log_index_.unmatched_commands.push_back({range, segment_index_, connection});
+      }
     }
   }
 
@@ -121,6 +156,9 @@ class SegmentIndexer {
     std::vector<Appearance>& appearances = connection.appearances[role];
     if (appearances.empty() || appearances.back().segment_index != segment_index_) {
       appearances.push_back({segment_index_, record.is_repeated});
+    }
+    if (role == Role::gateway && !cursors_.empty()) {
+      add_key_alias(log_index_, key.gateway_key, cursors_.begin()->second.key.gateway_key);
     }
     cursors_[record.connection_id].key = key;
     cursors_[record.connection_id].connection = &connection;
@@ -138,6 +176,9 @@ class SegmentIndexer {
       const PublicKey& gateway_key = cursors_.begin()->second.key.gateway_key;
       log_index_.relay_segment_indexes[make_leg_key(gateway_key, relayed->source)].insert(
           segment_index_);
+    } else if (record.kind == EventKind::commands && record.subject == log::kClosedSubject &&
+               cursor != cursors_.end()) {
+      cursor->second.connection->has_repeated_close[file_.header->role] = true;
     } else if (decode_settled_commands(record)) {
       log_index_.command_segment_indexes.insert(segment_index_);
     } else if (const auto commands = decode_pending_commands(record)) {
@@ -175,6 +216,7 @@ class SegmentIndexer {
     SequenceNumber& previous_end = cursor.end_by_kind[static_cast<std::size_t>(record.kind)];
     bool is_adjacent = std::exchange(previous_end, sequences.end) == record.first_sequence;
     if (record.kind == RangeKind::sent) {
+      appearance.first_sent = std::min(appearance.first_sent, record.first_sequence);
       is_adjacent &= cursor.end_send_id == record.first_send_id && cursor.send_time == time_;
       cursor.end_send_id = record.first_send_id + record.count;
       cursor.send_time = time_;
@@ -219,7 +261,50 @@ void assign_takeovers(SegmentIndex& log_index) {
   }
 }
 
+/// Each worker has its own segments, so two keys of a gateway may share only their state directory.
+/// An archive may have several gateways, whose segments can have equal names.
+void add_key_aliases_of_state_directories(SegmentIndex& log_index) {
+  std::map<std::string, std::set<PublicKey>> keys_by_directory;
+  for (const auto& [key, connection] : log_index.connections) {
+    for (const Appearance& appearance : connection.appearances.gateway) {
+      keys_by_directory[log_index.segments[appearance.segment_index].file.get_directory()].insert(
+          key.gateway_key);
+    }
+  }
+  std::erase_if(keys_by_directory, [](const auto& entry) {
+    return entry.second.size() == 1 || read_series_ends(entry.first).empty();
+  });
+  std::set<std::pair<std::string, log::SegmentName>> names;
+  for (const auto& [file, name, predecessor] : log_index.segments) {
+    if (const std::string directory = file.get_directory();
+        keys_by_directory.contains(directory) && !names.emplace(directory, name).second) {
+      keys_by_directory.erase(directory);
+    }
+  }
+  for (const auto& [directory, keys] : keys_by_directory) {
+    for (const PublicKey& key : keys) {
+      add_key_alias(log_index, key, *keys.begin());
+    }
+  }
+}
+
+/// Until all segments are read, a LegKey may have any key of its gateway.
+void canonicalize_leg_keys(SegmentIndex& log_index) {
+  for (auto& [leg, indexes] : std::exchange(log_index.relay_segment_indexes, {})) {
+    const auto& [gateway_key, key_prefix, epoch] = leg;
+    log_index.relay_segment_indexes[{log_index.get_canonical_key(gateway_key), key_prefix, epoch}]
+        .merge(indexes);
+  }
+}
+
 }  // namespace
+
+PublicKey SegmentIndex::get_canonical_key(PublicKey gateway_key) const {
+  while (gateway_key_aliases.contains(gateway_key)) {
+    gateway_key = gateway_key_aliases.at(gateway_key);
+  }
+  return gateway_key;
+}
 
 SequenceNumber ConnectionIndex::find_logged_end(Role writer, Role sender) const {
   SequenceNumber end = 0;
@@ -264,6 +349,8 @@ SegmentIndex index_segments(std::vector<InputSegment> segments, SkippedInput ski
     }
   }
   assign_takeovers(log_index);
+  add_key_aliases_of_state_directories(log_index);
+  canonicalize_leg_keys(log_index);
   log_index.input.segment_count = log_index.segments.size();
   log_index.input.connection_count = log_index.connections.size();
   return log_index;

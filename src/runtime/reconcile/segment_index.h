@@ -23,10 +23,11 @@ struct DirectionIndex {
 
 /// What one segment holds about one connection.
 struct Appearance {
-  std::size_t segment_index = 0;    ///< Into SegmentIndex::segments.
-  bool is_repeated = false;         ///< Of the ConnectionOpenedRecord.
-  bool has_command_ranges = false;  ///< Whether the segment has any CommandRange.
-  SequenceInterval delivered;       ///< From the first delivery to the last.
+  std::size_t segment_index = 0;                    ///< Into SegmentIndex::segments.
+  bool is_repeated = false;                         ///< Of the ConnectionOpenedRecord.
+  bool has_command_ranges = false;                  ///< Whether the segment has any CommandRange.
+  SequenceInterval delivered;                       ///< From the first delivery to the last.
+  SequenceNumber first_sent = log::kSequenceLimit;  ///< The least number of a `sent` record.
   PerRole<DirectionIndex> sent_by;
 };
 
@@ -36,6 +37,7 @@ struct ConnectionIndex {
   /// From each end's ConnectionClosedRecord.
   PerRole<std::optional<SequenceNumber>> first_undelivered;
   PerRole<std::optional<ResetReason>> reset_reasons;
+  PerRole<bool> has_repeated_close{};  ///< Whether that record is from a failed commit.
 
   /// Returns the sequence number after the last datagram of `sender` in the log of `writer`.
   [[nodiscard]] SequenceNumber find_logged_end(Role writer, Role sender) const;
@@ -70,6 +72,14 @@ struct TakeoverIndex {
   std::vector<std::size_t> segment_indexes;  ///< See SegmentIndex::takeover_starts.
 };
 
+/// A CommandRange whose segment lacks a `sent` record of its commands. Another segment may have
+/// that, or a failed commit has lost it.
+struct UnmatchedCommands {
+  CommandRange range;
+  std::size_t segment_index = 0;
+  std::optional<ConnectionKey> connection;  ///< Any of that segment.
+};
+
 /// A connection and its sender.
 using DirectionKey = std::pair<ConnectionKey, Role>;
 
@@ -81,11 +91,9 @@ struct SendIdBounds {
 using SendIdsByClient = std::map<std::uint64_t, SendIdBounds>;
 
 /// A connection as a RelayedRange names it: by gateway, the prefix of its peer's key, and epoch.
+/// The gateway is a result of SegmentIndex::get_canonical_key.
 using LegKey = std::tuple<PublicKey, std::uint64_t, Epoch>;
 
-[[nodiscard]] inline LegKey make_leg_key(const ConnectionKey& key) {
-  return {key.gateway_key, get_key_prefix(key.robot_key), key.epoch};
-}
 [[nodiscard]] inline LegKey make_leg_key(const PublicKey& gateway_key,
                                          const LegPosition& position) {
   return {gateway_key, position.key_prefix, position.epoch};
@@ -99,13 +107,23 @@ struct SegmentIndex {
   std::set<std::size_t> command_segment_indexes;      ///< Of those with SettledCommands.
   /// Commands that were `unknown` to an application, and that its endpoint never transmitted.
   std::vector<std::pair<ConnectionKey, CommandRange>> refused_commands;
+  std::vector<UnmatchedCommands> unmatched_commands;
   std::map<DirectionKey, SendIdsByClient> client_send_ids;
   /// For a robot's connection, the gateway's segments with a RelayedRange of it.
   std::map<LegKey, std::set<std::size_t>> relay_segment_indexes;
   /// By segment index, the takeover of which it has PendingCommands or a CommandRange.
   std::map<std::size_t, SequenceNumber> takeover_starts;
+  /// Maps a gateway's key to a lesser one, if one segment or state directory has both.
+  std::map<PublicKey, PublicKey> gateway_key_aliases;
   InputSummary input;
+
+  /// Returns the same key for a gateway's current and previous key, see `gateway_key_aliases`.
+  [[nodiscard]] PublicKey get_canonical_key(PublicKey gateway_key) const;
 };
+
+[[nodiscard]] inline LegKey make_leg_key(const SegmentIndex& log_index, const ConnectionKey& key) {
+  return {log_index.get_canonical_key(key.gateway_key), get_key_prefix(key.robot_key), key.epoch};
+}
 
 /// Returns a Finding about the connection `key`, without a range.
 [[nodiscard]] Finding make_finding(const SegmentIndex& log_index, const ConnectionKey& key);

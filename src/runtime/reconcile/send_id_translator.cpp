@@ -19,9 +19,10 @@ SendIdTranslator::SendIdTranslator(const SegmentIndex& log_index, FindingVisitor
   decltype(ambiguous_ids_) used_ids;
   for (const auto& [direction, clients] : log_index.client_send_ids) {
     const DirectionKey scope = get_scope(direction);
-    // Without the connection's last record, each client may have sent more than the log has.
-    const bool is_closed =
-        log_index.connections.at(direction.first).reset_reasons[direction.second].has_value();
+    // Without the connection's last commit, each client may have sent more than the log has.
+    const ConnectionIndex& connection = log_index.connections.at(direction.first);
+    const bool is_closed = connection.reset_reasons[direction.second] &&
+                           !connection.has_repeated_close[direction.second];
     for (const auto& [client, bounds] : clients) {
       const auto ids = SendIdInterval::right_open(
           bounds.first, is_closed ? bounds.end : DaemonSendId::kSendIdLimit);

@@ -81,9 +81,13 @@ void EntryCollector::add_commit(const log::Commit& commit) {
         std::ranges::find(commit.batch.events, record.connection_id, &EventRecord::connection_id);
     add_opened(event == commit.batch.events.end() ? commit.time : event->time, record);
   }
+  std::map<ConnectionId, WallTime> close_times;
   for (const auto& record : commit.batch.events) {
     if (record.kind == EventKind::commands) {
-      continue;  // Only reconciliation needs it.
+      if (record.subject == log::kClosedSubject) {
+        close_times[record.connection_id] = record.time;
+      }
+      continue;  // It is no entry.
     }
     add_entry(record.connection_id, {.time = record.time,
                                      .kind = kEventKindNames[static_cast<std::size_t>(record.kind)],
@@ -106,9 +110,15 @@ void EntryCollector::add_commit(const log::Commit& commit) {
   }
   for (const auto& record : commit.batch.closed) {
     std::erase(open_connection_ids_, record.connection_id);
+    // The frame of a failed commit may be readable, and then the next segment repeats `record`.
+    const auto [close, is_original] = close_times.try_emplace(record.connection_id, commit.time);
+    if (connections_.contains(record.connection_id) &&
+        !listed_resets_.emplace(role_, record.connection_id).second && !is_original) {
+      continue;
+    }
     add_entry(
         record.connection_id,
-        {.time = commit.time, .kind = "reset", .subject = std::string{to_string(record.reason)}});
+        {.time = close->second, .kind = "reset", .subject = std::string{to_string(record.reason)}});
   }
 }
 

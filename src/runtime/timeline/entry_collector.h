@@ -47,6 +47,7 @@ class EntryCollector {
       runs_;
   std::map<PublicKey, Epoch> latest_epochs_;  ///< In each robot's own log.
   std::set<std::pair<log::Role, ConnectionId>> listed_connections_;
+  std::set<std::pair<log::Role, ConnectionId>> listed_resets_;
 
   // Of the current segment.
   log::Role role_ = log::Role::robot;

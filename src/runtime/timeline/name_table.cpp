@@ -43,6 +43,30 @@ void add_writers_without_connection(const reconcile::SegmentIndex& log_index,
   }
 }
 
+/// The keys of each gateway, by its canonical key.
+using KeyGroups = std::map<PublicKey, std::set<PublicKey>>;
+
+KeyGroups group_gateway_keys(const reconcile::SegmentIndex& log_index) {
+  KeyGroups groups;
+  for (const auto& [key, connection] : log_index.connections) {
+    groups[log_index.get_canonical_key(key.gateway_key)].insert(key.gateway_key);
+  }
+  return groups;
+}
+
+/// Gives each key without a name the name of another key of its group.
+void share_gateway_names(const KeyGroups& groups, NameTable& names) {
+  const auto has_name = [&](const PublicKey& key) { return !names.gateways.at(key).empty(); };
+  for (const auto& [group_key, keys] : groups) {
+    const auto named_key = std::ranges::find_if(keys, has_name);
+    for (const PublicKey& key : keys) {
+      if (named_key != keys.end() && !has_name(key)) {
+        names.gateways.at(key) = names.gateways.at(*named_key);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<PublicKey> NameTable::find_writer(const log::SegmentFile& file) const {
@@ -84,9 +108,12 @@ NameTable build_name_table(const reconcile::SegmentIndex& log_index) {
     }
   }
   add_writers_without_connection(log_index, keys_by_directory, names);
+  const KeyGroups key_groups = group_gateway_keys(log_index);
+  share_gateway_names(key_groups, names);
   for (const auto& [directory, key] : keys_by_directory.gateway) {
     set_default(names.gateways.at(key), get_distinct_name(directory, keys_by_directory.gateway));
   }
+  share_gateway_names(key_groups, names);
   for (auto& [key, name] : names.gateways) {
     set_default(name, to_string(key));
   }

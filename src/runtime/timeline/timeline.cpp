@@ -138,6 +138,22 @@ std::set<std::size_t> find_robot_segments(const SegmentIndex& log_index,
   return indexes;
 }
 
+/// A rotated segment gets its trailer after its successor, so one crash can interrupt both. The
+/// writer has outlived a segment if one of its connections continues in a later one.
+void finish_rotated_segments(SegmentIndex& log_index) {
+  for (const auto& [key, connection] : log_index.connections) {
+    for (const log::Role role : reconcile::kRoles) {
+      const auto& appearances = connection.appearances[role];
+      for (std::size_t index = 1; index < appearances.size(); ++index) {
+        if (appearances[index].is_repeated) {
+          log_index.segments[appearances[index - 1].segment_index].file.end =
+              log::SegmentEnd::finished;
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths, const Query& query) {
@@ -157,10 +173,16 @@ Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths, con
   if (!robot_keys) {
     return tl::unexpected{robot_keys.error()};
   }
+  finish_rotated_segments(log_index);
   Timeline timeline{.has_all_robots = query.has_all_robots, .input = log_index.input};
   EntryCollector collector{names, *robot_keys, query};
-  for (const std::size_t index :
-       find_robot_segments(log_index, *robot_keys, query, names, timeline.input.skipped)) {
+  auto indexes = find_robot_segments(log_index, *robot_keys, query, names, timeline.input.skipped);
+  for (std::size_t index = 0; index < log_index.segments.size() && query.has_all_robots; ++index) {
+    if (log_index.segments[index].file.end == log::SegmentEnd::interrupted) {
+      indexes.insert(index);  // A gateway may have crashed without a connection.
+    }
+  }
+  for (const std::size_t index : indexes) {
     if (const auto result = collector.read_segment(log_index.segments[index]); !result) {
       timeline.input.skipped.add_segment_error(result.error());
     }

@@ -14,15 +14,15 @@ using StoredExpiryUnit = std::chrono::duration<std::int64_t, std::ratio<1, 4>>;
 
 void Lease::restore_grant(TimePoint now, const StoredGrant& grant) {
   grant_ = {grant.session, grant.operator_name, grant.is_supervisor,
-            std::min(grant.expiry, now + duration_)};
+            std::min(grant.expiry, grant.is_held ? now + duration_ : now)};
 }
 
-std::optional<StoredGrant> Lease::get_stored_grant() const {
+std::optional<StoredGrant> Lease::get_stored_grant(TimePoint now) const {
   if (!grant_.session) {
     return std::nullopt;
   }
   return StoredGrant{*grant_.session, grant_.operator_name, grant_.is_supervisor,
-                     std::chrono::ceil<StoredExpiryUnit>(grant_.expiry)};
+                     std::chrono::ceil<StoredExpiryUnit>(grant_.expiry), is_held(now)};
 }
 
 void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request) {

@@ -14,6 +14,7 @@ struct StoredGrant {
   std::string operator_name;
   bool is_supervisor = false;
   TimePoint expiry = TimePoint::min();  ///< Rounded up, so that few renewals change it.
+  bool is_held = true;                  ///< False once a process has recorded the expiry.
   friend bool operator==(const StoredGrant&, const StoredGrant&) = default;
 };
 
@@ -32,7 +33,7 @@ class Lease {
   /// Continues with the grant of the robot's previous process.
   void restore_grant(TimePoint now, const StoredGrant& grant);
   /// Returns nothing unless some session can renew the lease.
-  [[nodiscard]] std::optional<StoredGrant> get_stored_grant() const;
+  [[nodiscard]] std::optional<StoredGrant> get_stored_grant(TimePoint now) const;
 
   /// Applies `request`, which the operator sent at or after `send_time`. The lease runs from
   /// `send_time`, so a delayed request cannot prolong it. A supervisor preempts any holder that is

@@ -189,7 +189,7 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
   const auto age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
   request_age_ = age - std::min(age, request.gateway_age);
   lease_.handle_request(now, delivery.capture_time, request);
-  recorder_.handle_request(request, lease_.is_held_by(now, request));
+  recorder_.handle_request(delivery.capture_time, request, lease_.is_held_by(now, request));
   gaps_.handle_control_message(now, delivery, lease_.take_command_loss(),
                                robot_.get_peer(delivery.peer)->name);
   apply_lease_change(now);
@@ -232,7 +232,12 @@ void LeaseServer::handle_reconnect(TimePoint now) {
 }
 
 void LeaseServer::apply_lease_change(TimePoint now) {
-  if (auto grant = lease_.get_stored_grant(); grant != stored_grant_) {
+  if (auto grant = lease_.get_stored_grant(now); grant != stored_grant_) {
+    if (grant && stored_grant_ && stored_grant_->is_held && !grant->is_held &&
+        view_.get_holder_name().empty()) {
+      // The lease expired before this process could see it.
+      view_.log_expiry(grant->operator_name, grant->is_supervisor);
+    }
     stored_grant_ = std::move(grant);
     config_.store_grant(stored_grant_);
   }

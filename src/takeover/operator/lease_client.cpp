@@ -9,7 +9,11 @@ namespace {
 constexpr Duration kReleaseTimeout = std::chrono::seconds{1};
 
 /// `status` names another session than the one that has held the lease.
-std::string describe_loss(const LeaseStatus& status) {
+std::string describe_loss(const LeaseStatus& status, bool is_same_grant) {
+  if (is_same_grant) {
+    return fmt::format("was granted to {}, but a gateway has another name for this operator's key",
+                       status.operator_name);
+  }
   if (status.operator_name.empty()) {
     return "has ended: the robot's daemon has restarted, and has no record of this takeover";
   }
@@ -35,7 +39,12 @@ void LeaseClient::handle_status(TimePoint now, TimePoint send_time, LeaseStatus 
     status.remaining_time = {};
   }
   const bool is_own = status.session == session_ && !status.operator_name.empty();
+  // A gateway withholds the session if the grant has another name than it has for this operator.
+  const bool is_same_grant = status.identity.instance == instance_ && status.term == term_ &&
+                             !granted_name_.empty() && status.operator_name == granted_name_;
+  instance_ = status.identity.instance;
   term_ = status.term;
+  granted_name_ = status.operator_name;
   if (phase_ == Phase::releasing || phase_ == Phase::finished) {
     if (!is_own) {
       phase_ = Phase::finished;
@@ -47,7 +56,8 @@ void LeaseClient::handle_status(TimePoint now, TimePoint send_time, LeaseStatus 
     }
     timeout_ = send_time + status.remaining_time;
   } else if (!is_own && !is_waiting()) {
-    fail_takeover(fmt::format("the lease of {} {}", view_.get_robot_name(), describe_loss(status)));
+    fail_takeover(fmt::format("the lease of {} {}", view_.get_robot_name(),
+                              describe_loss(status, is_same_grant)));
   } else if (phase_ == Phase::holding) {
     phase_ = Phase::expired;
     timeout_ = kNever;

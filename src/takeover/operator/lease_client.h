@@ -19,6 +19,10 @@ class LeaseClient {
   /// Applies the robot's `status`, which it sent at or after `send_time`.
   void handle_status(TimePoint now, TimePoint send_time, LeaseStatus status);
   /// `blocking_reason` explains a lease that has not been acquired by the acquire deadline.
+  /// Makes a takeover that has not requested the lease yet fail no earlier than at `timeout`.
+  void extend_query_timeout(TimePoint timeout) {
+    timeout_ = phase_ == Phase::querying ? std::max(timeout_, timeout) : timeout_;
+  }
   void handle_tick(TimePoint now, std::string_view blocking_reason);
   /// No command can arrive after `command_deadline`, which is not in the past.
   void release_lease(TimePoint command_deadline);
@@ -50,8 +54,10 @@ class LeaseClient {
   SessionId session_;
   LeaseView view_;
   Phase phase_ = Phase::querying;
-  std::uint32_t term_ = 0;  ///< Of the latest status.
-  TimePoint timeout_;       ///< When the current phase ends without a status.
+  InstanceId instance_{};     ///< Of the latest status.
+  std::uint32_t term_ = 0;    ///< Of the latest status.
+  std::string granted_name_;  ///< Of the latest status.
+  TimePoint timeout_;         ///< When the current phase ends without a status.
   Result<void> result_;
 };
 

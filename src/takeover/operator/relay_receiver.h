@@ -69,9 +69,11 @@ class RelayReceiver {
   [[nodiscard]] SequenceNumber get_stream_sequence() const {
     return current_.next_stream_sequence - 1;
   }
-  /// Returns the stream's epoch if that is not the robot's, and otherwise 0.
+  /// Returns the stream's epoch if that or the stream's sequence numbers are above the robot's, so
+  /// that the next takeover must not continue it. Otherwise returns 0.
   [[nodiscard]] Epoch get_raised_epoch() const {
-    return current_.stream_epoch != current_.epoch ? current_.stream_epoch : Epoch{};
+    const bool is_raised = current_.stream_epoch != current_.epoch || current_.excess_count > 0;
+    return is_raised ? current_.stream_epoch : Epoch{};
   }
 
  private:

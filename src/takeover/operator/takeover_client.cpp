@@ -21,6 +21,8 @@ constexpr Duration kLinkLossTimeout = std::chrono::milliseconds{250};
 /// After an outage of the operator's own links, all gateways are reachable this soon after the
 /// first.
 constexpr Duration kLinkRecoveryTime = std::chrono::milliseconds{1500};
+/// Longer than the decision on a list of any size. A series of lists cannot prolong the wait more.
+constexpr Duration kMaxListDecisionTime = std::chrono::seconds{15};
 /// A blocking reason is logged once it has lasted longer than an ordinary acquisition or failover.
 constexpr Duration kBlockingReasonLogDelay = std::chrono::seconds{1};
 constexpr Duration kBlockingReasonLogInterval = std::chrono::seconds{5};
@@ -481,6 +483,12 @@ void TakeoverClient::release_lease(TimePoint now) {
   send_requests();
 }
 
+void TakeoverClient::handle_undecided_list(TimePoint now) {
+  if (robot_link_ == nullptr && now < start_time_ + kMaxListDecisionTime) {
+    lease_.extend_query_timeout(now + config_.acquire_timeout);
+  }
+}
+
 TakeoverDiagnosis TakeoverClient::get_diagnosis(TimePoint now) const {
   TakeoverDiagnosis diagnosis = reporter_.get_diagnosis(now);
   if (const std::string blocking_reason = describe_blocking_reason(now); !blocking_reason.empty()) {
@@ -545,7 +553,7 @@ void TakeoverClient::send_requests(const Link* only_link, std::uint16_t subchann
   request->state.expired_command_count = commands_.count_expired_commands(now);
   request->state.robot_epoch = receiver_.get_unended_epoch();
   request->state.is_ready_for_move = route_.is_ready_for_move();
-  request->state.has_exempt_channels = has_exempt_channels_;
+  request->state.has_exempt_channels = may_have_exempt_channels();
   request->health = reporter_.get_health();
   request->read_channels = list_channels(host_.get_read_channels(PeerId{}));
   request->state.reader_version = reader_version_;

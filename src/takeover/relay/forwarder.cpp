@@ -28,9 +28,9 @@ SendToken Forwarder::hold_receipts(std::span<const Delivery> deliveries) {
   const SendToken first_token = next_token_;
   const TimePoint expiry = gateway_.get_time() + kReceiptTimeout;
   for (const Delivery& delivery : deliveries) {
-    held_receipts_.emplace_hint(
-        held_receipts_.end(), next_token_++,
-        HeldReceipt{delivery.receipt, expiry, delivery.peer, delivery.epoch, delivery.sequence});
+    held_receipts_.emplace_hint(held_receipts_.end(), next_token_++,
+                                HeldReceipt{delivery.receipt.make_relay_copy(), expiry,
+                                            delivery.peer, delivery.epoch, delivery.sequence});
   }
   return first_token;
 }

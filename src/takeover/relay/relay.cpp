@@ -88,6 +88,7 @@ void Relay::handle_messages(std::span<const RelayMessage> messages) {
 }
 
 void Relay::handle_tick(TimePoint now) {
+  host_.publish_new_readers();
   for (auto& [peer, leg] : robot_legs_) {
     leg.remove_expired_state(now);
   }

@@ -363,7 +363,8 @@ bool RobotLeg::may_change_lease(const Request& request) const {
 
 const RobotLeg::Request* RobotLeg::find_arriving_request() const {
   const TimePoint now = gateway_.get_time();
-  if (proof_ || connection_.epoch == 0 || now >= connection_time_ + kArrivalTimeout) {
+  if (proof_ || connection_.epoch == 0 || now >= connection_time_ + kArrivalTimeout ||
+      !gateway_.may_have_previous_downlink(peer_)) {
     return nullptr;
   }
   for (const auto& [operator_name, request] : requests_) {

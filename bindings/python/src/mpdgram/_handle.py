@@ -56,6 +56,10 @@ class Handle:
                 if self._is_released:
                     self.release()
 
+    def refuse_calls(self) -> None:
+        """Fail all later calls. They then do not wait for a `release` in another thread."""
+        self._is_released = True
+
     def release(self, detaches_child: bool = True) -> None:
         """Fail all later calls, and free the endpoint once no interrupted call uses it.
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import threading
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -119,17 +118,28 @@ class AsyncDriver:
                 raise ClosedError("the driver is not running")
             waiter = self._loop.create_future()
             self._waiters.append(waiter)
-            await waiter
+            try:
+                await waiter
+            finally:
+                if waiter.cancelled() and waiter in self._waiters:
+                    self._waiters.remove(waiter)
         if self._canceller is not None:
             self._canceller.record_raised_failure()
         raise self._failure
 
     async def _abort_in_thread(self) -> None:
         """Poll the thread, which cannot wake a loop whose copy a forked child has closed."""
-        thread = threading.Thread(target=self._endpoint.abort)
-        thread.start()
+        thread = self._endpoint._start_abort()
+        cancellation = None
         while thread.is_alive():
-            await asyncio.sleep(PROCESS_INTERVAL)
+            try:
+                await asyncio.sleep(PROCESS_INTERVAL)
+            except asyncio.CancelledError as error:
+                if self._failure is None:
+                    raise
+                cancellation = error  # Whoever handles the failure may open the endpoint again.
+        if cancellation is not None:
+            raise cancellation
 
     def _is_inherited(self) -> bool:
         """Return true in a forked child, which shares the loop's epoll instance with its parent."""
@@ -172,7 +182,7 @@ class AsyncDriver:
                 handle_event(event)
         except Exception as error:
             self._failure = error
-            self._endpoint.abort()
+            self._endpoint._start_abort()
             if self._block_task is not None:
                 self._canceller = BlockCanceller(self._block_task, error)
 

@@ -51,6 +51,7 @@ class Endpoint:
         weakref.finalize(self, self._handle.release, detaches_child=False).atexit = False
         self._shutdown_callbacks: list[Callable[[], object]] = []
         self._is_closing = False
+        self._abort_thread: threading.Thread | None = None
         self._polling_thread_id: int | None = None
         self._datagram = structs.mpdgram_datagram(struct_size=sizeof(structs.mpdgram_datagram))
         self._event = structs.mpdgram_event(struct_size=sizeof(structs.mpdgram_event))
@@ -156,7 +157,18 @@ class Endpoint:
     def abort(self) -> None:
         """Reset the remaining connections, commit the log and free the endpoint."""
         self._handle.release()
+        if self._abort_thread is not None and self._abort_thread is not threading.current_thread():
+            self._abort_thread.join()
         self._run_shutdown_callbacks()
+
+    def _start_abort(self) -> threading.Thread:
+        """Close the endpoint at once, and return a thread that waits for the disk in `abort`."""
+        if self._abort_thread is None:
+            self._handle.refuse_calls()
+            thread = threading.Thread(target=self.abort)
+            thread.start()
+            self._abort_thread = thread
+        return self._abort_thread
 
     def add_shutdown_callback(self, callback: Callable[[], object]) -> None:
         """Make `start_shutdown` and `abort` call `callback`. An abort signals no descriptor."""

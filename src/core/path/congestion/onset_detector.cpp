@@ -1,6 +1,7 @@
 #include "core/path/congestion/onset_detector.h"
 
 #include <cmath>
+#include <utility>
 
 namespace mpdgram::congestion {
 namespace {
@@ -14,6 +15,10 @@ constexpr Duration kMaxSafeRtt = 95ms;
 constexpr double kStallExcess = 2.7;
 /// A bottleneck without any queue for this long is not full.
 constexpr Duration kQueueMemory = 3s;
+/// After a pause of the first length a modem may have to request a grant. If it ever has to, it
+/// does after the second.
+constexpr Duration kMinGrantTimeout = 80ms;
+constexpr Duration kMaxGrantTimeout = 130ms;
 
 /// A queue of the subflow's own would have drained within a second, when its link was left idle.
 bool has_lasting_queue(const estimation::PathModel& model) {
@@ -54,7 +59,8 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time, 
   // Schedulers keep a shared queue short by using other paths, although its bottleneck is full. A
   // long queue is that of a loss-based flow, which yields. A delay with much jitter is a grant
   // cycle, which correlates with another one by chance.
-  queue_time_ = standing_delay_ > kMinRise ? path.now : queue_time_;
+  const Duration grant_delay = measure_grant_delay(model, send_time, interval);
+  queue_time_ = standing_delay_ - grant_delay > kMinRise ? path.now : queue_time_;
   long_queue_time_ = standing_delay_ > kOnsetDelay / 2 ? path.now : long_queue_time_;
   jitter_time_ = model.get_jitter() > kMinQueueDelay ? path.now : jitter_time_;
   if (path.now - shared_queue_time_ < kHistoryDuration &&
@@ -63,6 +69,18 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time, 
     saturation_end_ = path.now + 1s;
   }
   usual_flight_ = usual_share_ * path.send_rate * to_seconds(path.base_rtt + kTargetDelay);
+}
+
+Duration OnsetDetector::measure_grant_delay(const estimation::PathModel& model, TimePoint send_time,
+                                            Duration interval) {
+  if (interval > kMaxGrantTimeout && interval < kHistoryDuration) {
+    // A packet that gave no sample may have interrupted one of the pauses.
+    const Duration delay = model.get_cross_queue_delay();
+    grant_delay_.add_sample(send_time, std::max(delay, std::exchange(delay_after_pause_, delay)));
+  }
+  const Duration grant_delay = grant_delay_.get_value();
+  grant_time_ = interval > kMinGrantTimeout ? send_time + grant_delay : grant_time_;
+  return send_time < grant_time_ ? grant_delay : 0s;
 }
 
 void OnsetDetector::handle_shared_queue(TimePoint now) {

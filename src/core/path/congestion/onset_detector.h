@@ -53,6 +53,11 @@ class OnsetDetector {
  private:
   static constexpr Duration kMaxShareMemory = 2s;
 
+  /// Returns the part of the latest sample's delay that every packet after a pause has. A queue
+  /// does not depend on the subflow's pauses, so that is a modem's request for a grant.
+  Duration measure_grant_delay(const estimation::PathModel& model, TimePoint send_time,
+                               Duration interval);
+
   DelayRamp steep_ramp_{200ms};
   DelayRamp slow_ramp_{1200ms};
   DelayRamp::Rise rise_;
@@ -70,6 +75,10 @@ class OnsetDetector {
   /// When the peer last reported a shared queue, and when it last did so repeatedly.
   TimePoint report_time_ = kDistantPast;
   TimePoint shared_queue_time_ = kDistantPast;
+  /// The least and the latest queue delay of packets that follow a pause.
+  estimation::WindowedMinimum<2> grant_delay_{6s};
+  Duration delay_after_pause_{};
+  TimePoint grant_time_ = kDistantPast;  ///< Packets that are sent before this wait for a grant.
   TimePoint queue_time_ = kDistantPast;
   TimePoint long_queue_time_ = kDistantPast;
   TimePoint jitter_time_ = kDistantPast;

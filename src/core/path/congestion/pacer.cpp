@@ -14,22 +14,30 @@ TimePoint get_earliest_time(TimePoint now, std::size_t level) {
   return now - static_cast<int>(kPriorityCount - level) * kPacingCredit;
 }
 
+void add_cost(std::array<TimePoint, kPriorityCount>& times, TimePoint now, Duration cost,
+              Priority priority) {
+  for (auto level = static_cast<std::size_t>(priority); level < kPriorityCount; ++level) {
+    times[level] = std::max(times[level], get_earliest_time(now, level)) + cost;
+  }
+}
+
 }  // namespace
 
 void Pacer::handle_packet_sent(TimePoint now, Duration cost, Priority priority) {
-  for (auto level = static_cast<std::size_t>(priority); level < kPriorityCount; ++level) {
-    transmit_times_[level] = std::max(transmit_times_[level], get_earliest_time(now, level)) + cost;
-  }
+  add_cost(transmit_times_, now, cost, priority);
+  add_cost(undeferred_times_, now, cost, priority);
 }
 
 void Pacer::defer_traffic(TimePoint now, Duration duration) {
   transmit_times_.back() = std::max(transmit_times_.back(), now);
-  handle_packet_sent(now, duration, Priority::normal);
+  add_cost(transmit_times_, now, duration, Priority::normal);
 }
 
 void Pacer::scale_waits(TimePoint now, double factor) {
-  for (TimePoint& time : transmit_times_) {
-    time = time > now ? now + scale_duration(time - now, factor) : time;
+  for (auto* const times : {&transmit_times_, &undeferred_times_}) {
+    for (TimePoint& time : *times) {
+      time = time > now ? now + scale_duration(time - now, factor) : time;
+    }
   }
 }
 

@@ -16,6 +16,8 @@ class Pacer {
   void handle_packet_sent(TimePoint now, Duration cost, Priority priority);
   /// Sends `duration` less of the priorities below `high`, starting with the lowest.
   void defer_traffic(TimePoint now, Duration duration);
+  /// Undoes defer_traffic. The cost of the packets that were sent remains.
+  void cancel_deferral() { transmit_times_ = undeferred_times_; }
   /// Multiplies the remaining waits by `factor`, after a change of the limit.
   void scale_waits(TimePoint now, double factor);
 
@@ -27,6 +29,8 @@ class Pacer {
 
  private:
   std::array<TimePoint, kPriorityCount> transmit_times_{kDistantPast, kDistantPast, kDistantPast};
+  /// The same without the effect of defer_traffic.
+  std::array<TimePoint, kPriorityCount> undeferred_times_ = transmit_times_;
 };
 
 }  // namespace mpdgram::congestion

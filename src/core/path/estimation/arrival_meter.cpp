@@ -14,9 +14,7 @@ constexpr Duration kReorderToleranceTimeout = 30s;
 std::optional<Duration> ArrivalMeter::handle_arrival(const Arrival& arrival) {
   const Duration delay = arrival.get_delay();
   if (has_arrivals() && arrival.number < latest_.number) {
-    reorder_tolerance_ = std::clamp((delay - latest_.get_delay()) * 5 / 4,
-                                    get_reorder_tolerance(arrival.time), kMaxReorderTolerance);
-    reorder_time_ = arrival.time;
+    raise_reorder_tolerance(arrival.time, (delay - latest_.get_delay()) * 5 / 4);
     return std::nullopt;
   }
   const Arrival previous = std::exchange(latest_, arrival);
@@ -40,6 +38,11 @@ std::optional<Duration> ArrivalMeter::handle_arrival(const Arrival& arrival) {
                               scale_duration(1s, bytes / link_.get_rate(arrival.time)));
   settled_delay_.add_sample(arrival.time, delay);
   return delay - settled_delay_.get_value();
+}
+
+void ArrivalMeter::raise_reorder_tolerance(TimePoint now, Duration tolerance) {
+  reorder_tolerance_ = std::clamp(tolerance, get_reorder_tolerance(now), kMaxReorderTolerance);
+  reorder_time_ = now;
 }
 
 Duration ArrivalMeter::get_reorder_tolerance(TimePoint now) const {

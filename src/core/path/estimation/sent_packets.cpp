@@ -3,6 +3,9 @@
 namespace mpdgram::estimation {
 namespace {
 
+/// A subflow counts as one that reorders for this long after it did.
+constexpr Duration kReorderMemory = std::chrono::seconds{30};
+
 std::optional<PeerTime> get_arrival_time(const PathReport& report, std::size_t index) {
   if (index >= report.arrival_ages.size() ||
       report.arrival_ages[index] == wire::kUnknownArrivalAge) {
@@ -52,6 +55,10 @@ void SentPackets::resolve_packets(TimePoint send_time, ResolutionHandler handle_
     }
     remove_oldest();
   }
+}
+
+bool SentPackets::is_reordering(PeerTime time) const {
+  return time < reorder_time_ + kReorderMemory;
 }
 
 void SentPackets::discard_before(TimePoint send_time) {

@@ -56,8 +56,8 @@ class SentPackets {
   void discard_before(TimePoint send_time);
   /// Calls `visit` for each packet that is reported missing or is outstanding.
   void visit_unacknowledged(absl::FunctionRef<void(SentPacket&)> visit);
-  /// Returns the time of the latest report that acknowledged a packet that had been missing.
-  [[nodiscard]] PeerTime get_reorder_time() const { return reorder_time_; }
+  /// Returns true if a report of the 30 s before `time` acknowledged a missing packet.
+  [[nodiscard]] bool is_reordering(PeerTime time) const;
 
   /// Returns true if `report` covers an outstanding packet.
   [[nodiscard]] bool has_progress(const PathReport& report) const {

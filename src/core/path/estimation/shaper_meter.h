@@ -28,6 +28,9 @@ class ShaperMeter {
     max_packet_size_ = std::max(max_packet_size_, sample.size);
     level_ = std::max(level_ - rate_ * spacing, 0.0) + sample.size;
     burst_size_ = std::max(burst_size_, level_ - rate_ * to_seconds(noise));
+    if (!is_burst(burst_size_)) {
+      seconds_before_burst_ = seconds_;
+    }
     // Two packets that were sent together show the rate if the first one had to wait.
     if (std::exchange(queue_delay_, sample.queue_delay) < 5ms + noise || !sample.is_consecutive ||
         sample.send_spacing > 1ms) {
@@ -38,8 +41,12 @@ class ShaperMeter {
     if (seconds_ < to_seconds(40ms + 10 * noise)) {
       return std::nullopt;
     }
+    // A burst that follows most of a measurement may show that the link has sped up since, so it
+    // counts for the next one.
+    const bool is_burst_late =
+        std::exchange(seconds_before_burst_, 0) > seconds_ / 2 && is_burst(burst_size_);
     const double rate = std::exchange(bytes_, 0) / std::exchange(seconds_, 0);
-    const double burst_size = std::exchange(burst_size_, 0);
+    const double burst_size = is_burst_late ? 0 : std::exchange(burst_size_, 0);
     level_ = 0;
     const bool disagrees = std::abs(rate - rate_) > 0.1 * rate_;
     disagreement_ratio_ = std::lerp(disagreement_ratio_, disagrees ? 1.0 : 0.0, 0.1);
@@ -48,6 +55,7 @@ class ShaperMeter {
       // A stall of either host also makes a measurement disagree, but not several in a row.
       is_likely_ &= stray_count_ <= kMaxStrayCount && disagreement_ratio_ <= kMaxDisagreementRatio;
       burst_count_ = burst_count_ * 2 / 3;
+      burst_size_ = 0;
       if (burst_count_ == 0) {
         rate_ = rate;
         depth_ = 0;
@@ -59,8 +67,7 @@ class ShaperMeter {
     if (burst_count_ > 0) {
       confirm_rate(sample.time);
     }
-    if (disagreement_ratio_ > kMaxDisagreementRatio ||
-        burst_size < 3 * max_packet_size_ + rate_ * to_seconds(20ms)) {
+    if (disagreement_ratio_ > kMaxDisagreementRatio || !is_burst(burst_size)) {
       return std::nullopt;
     }
     confirm_rate(sample.time);
@@ -82,6 +89,10 @@ class ShaperMeter {
   static constexpr int kMaxStrayCount = 2;
   static constexpr double kMaxDisagreementRatio = 0.4;
 
+  [[nodiscard]] bool is_burst(double size) const {
+    return size >= 3 * max_packet_size_ + rate_ * to_seconds(20ms);
+  }
+
   void confirm_rate(TimePoint now) {
     is_likely_ = true;
     likely_rate_ = rate_;
@@ -102,6 +113,7 @@ class ShaperMeter {
   /// The next measurement so far.
   double bytes_ = 0;
   double seconds_ = 0;
+  double seconds_before_burst_ = 0;
   Duration queue_delay_{};  ///< Of the previous packet.
   /// The bytes that have arrived ahead of `rate_`, and their maximum less what jitter explains.
   double level_ = 0;

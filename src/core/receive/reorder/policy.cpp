@@ -8,6 +8,9 @@ namespace {
 
 /// Covers a late timer and the application's wake-up.
 constexpr Duration kTimerMargin = 8ms;
+/// For a datagram that arrives with little slack, the margin is a third of that, but at least this.
+/// Otherwise it would discard a predecessor that another path delivers a moment later, and on time.
+constexpr Duration kMinTimerMargin = 4ms;
 /// The delivery gap still leaves this long for a slower path, including the margin.
 constexpr Duration kMinWait = 28ms;
 /// The longest wait for a missing datagram under ReorderKind::fixed_timeout.
@@ -33,7 +36,8 @@ void StreamMeter::add_arrival(TimePoint now, SequenceNumber sequence, Duration l
 }
 
 TimePoint Policy::get_release_time(TimePoint arrival_time, TimePoint deadline) const {
-  return std::min(arrival_time + max_wait, deadline - kTimerMargin);
+  const Duration margin = std::clamp((deadline - arrival_time) / 3, kMinTimerMargin, kTimerMargin);
+  return std::min(arrival_time + max_wait, deadline - margin);
 }
 
 Policy get_policy(ReorderKind kind) {

@@ -1,0 +1,44 @@
+# W4: a planned move congests a throttled primary
+
+## Found by
+
+A model that checked histories of requests against the promises.
+
+## Symptom
+
+With a primary of 128 or 500 kbit/s and a good secondary, a drain lost about 5 accepted control datagrams per move.
+
+## Cause
+
+Small datagrams stay on the primary and nearly fill it. The new connection adds its handshake, a probe every 20 ms and an MTU probe, which alone takes 94 ms at 128 kbit/s. Neither
+connection's path model counts the other's packets. The notices of the move waited in the same queue, because control messages take the path with the highest priority.
+
+## Fix
+
+From the request until 3 s after the move, datagrams and control messages avoid a path whose rate was recently below 800 kbit/s, if another path can carry them.
+
+| Simulated losses in 50 moves | Before | After |
+|---|---|---|
+| 500 kbit/s: downlink video, uplink video, driven | 16, 0, 84 | 0, 0, 0 |
+| 256 kbit/s | 52, 36, 123 | 0, 0, 22 |
+| 128 kbit/s | 65, 53, 244 | 62, 57, 227 |
+| 128 kbit/s beside a standby | 142, 34, 588 | 46, 32, 356 |
+
+## Still open
+
+128 kbit/s. A direction with only small datagrams may never measure its link. And when the avoidance ends, the new connection can put single video packets on the primary, around which
+control is lost; why it does so is unknown. These attempts were dropped (losses as in the third row):
+
+- Take the throughput for the rate of an unmeasured link with 40 ms of queue: 70, 57, 199.
+- Keep packets with over 40 ms of link time off an overloaded path: 62, 57, 223, and worse beside a standby.
+- With that, apply the downlink's rate to the uplink: 79, 57, 223.
+- Keep the inherited rate when a delay disproves it, or inherit the mean rate: no change.
+
+## Test
+
+`ThrottledPrimaryTest.*`, and the expected failure `OpenThrottledPrimaryIssueTest.DrainLosesNoCommandAt128Kbps`.
+
+## Cost
+
+Beside such a primary, a secondary or standby carries all traffic for some seconds per move or migration offer. If it is throttled too and both are overloaded, results are mixed: a driven
+robot with 500 and 128 kbit/s lost 730 instead of 441 datagrams (518 without a drain), and downlink video 73 instead of 226.

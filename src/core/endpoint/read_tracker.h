@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include <boost/container/flat_map.hpp>
+
+#include "base/channel_set.h"
+#include "base/disposition.h"
+#include "core/endpoint/read_result.h"
+#include "core/path/estimation/filters.h"
+#include "core/wire/path_summary.h"
+
+namespace mpdgram::endpoint {
+
+/// Tracks which taken datagrams of a connection a local application may still read. A planned move
+/// waits for those. Masks consist of MoveTiming::get_channel_bit.
+class ReadTracker {
+ public:
+  /// Sets the channels that no local application reads, but an operator may.
+  void set_relay_only_channels(const ChannelSet& channels) { relay_only_channels_ = channels; }
+
+  void record_take(TimePoint now, const DeliveryId& id);
+  void record_release(TimePoint now, const DeliveryId& id, ReadResult result);
+  void record_settlement(TimePoint now, const DeliveryId& id, Disposition disposition);
+
+  /// Returns the value for PhaseNotice::unsettled_mask.
+  [[nodiscard]] std::uint16_t get_pending_mask() const;
+  /// Returns true if a channel is pending whose latest released datagram an application has read.
+  [[nodiscard]] bool awaits_applications() const;
+  /// Returns the longest recent time from a datagram's take to its last read.
+  [[nodiscard]] Duration get_max_read_time() const { return max_read_time_.get_value(); }
+  /// Returns true if the hold of a stalled channel would also delay a working reader: an operator,
+  /// or an application of another channel with the same bit.
+  [[nodiscard]] bool has_shared_stall() const;
+
+ private:
+  struct Channel {
+    std::uint32_t unreleased_count = 0;
+    std::uint32_t unsettled_count = 0;
+    ReadResult latest_result = ReadResult::read;
+    bool is_latest_delivered = false;  ///< Of the latest settled datagram.
+    /// One datagram at a time measures how long applications need.
+    std::optional<std::pair<SequenceNumber, TimePoint>> sample;
+  };
+
+  [[nodiscard]] bool is_pending(ChannelId id, const Channel& channel) const;
+  void end_sample(TimePoint now, Channel& channel, SequenceNumber sequence, bool is_valid);
+
+  boost::container::flat_map<ChannelId, Channel> channels_;
+  ChannelSet relay_only_channels_;
+  estimation::WindowedMaximum<2> max_read_time_{std::chrono::milliseconds{500}};
+};
+
+}  // namespace mpdgram::endpoint

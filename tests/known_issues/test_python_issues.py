@@ -1,0 +1,80 @@
+"""Known issues of the Python package."""
+
+import asyncio
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from daemons import Link
+from expected_failure import check_promise, known_issue
+from local_clients import mpdgram
+from loopback_pair import LIFETIME_S, LoopbackPair, try_send
+
+
+@known_issue("AsyncDriver can cancel a long cleanup")
+def test_long_cleanup_can_follow_the_handler_of_a_task_group(link: Link) -> None:
+    steps = []
+
+    async def run_block() -> None:
+        client = mpdgram.open_client(mpdgram.ClientConfig(socket_path=link.robot.state_directory))
+        async with mpdgram.AsyncDriver(client, on_event=lambda event: 1 / 0) as driver:
+            with contextlib.suppress(Exception):
+                async with asyncio.TaskGroup() as group:
+                    group.create_task(driver.receive())
+            steps.append("start")
+            await asyncio.sleep(3)
+            steps.append("end")
+
+    with pytest.raises(ZeroDivisionError):
+        asyncio.run(run_block())
+    assert "start" in steps
+    check_promise("end" in steps, "the cleanup was cancelled")
+
+
+@known_issue("A Python gateway's `close` loses what arrives during its drain")
+def test_close_of_a_gateway_is_lossless_or_unplanned(tmp_path: Path) -> None:
+    with contextlib.closing(LoopbackPair(tmp_path)) as pair:
+        contacts = []
+        for index in range(2):
+            key = mpdgram.PrivateKey.generate()
+            pair.open_gateway(private_key=key, state_directory=tmp_path / f"gateway-{index}")
+            contacts.append(mpdgram.GatewayAddress.parse(
+                f"{key.derive_public_key()}@{pair.gateway.get_listen_address()}"))
+        pair.open_robot(gateways=contacts)
+
+        def send_payload() -> None:
+            try_send(pair.robot.send, b"payload")
+            time.sleep(0.01)
+
+        gateway = pair.drive_until(
+            lambda: send_payload() or next(filter(pair.datagrams.get, pair.endpoints), None))
+        pair.endpoints.remove(gateway)
+        events = pair.events[pair.robot]
+        events.clear()
+        with ThreadPoolExecutor() as executor:
+            closure = executor.submit(gateway.close)
+            pair.drive_until(lambda: send_payload() or closure.done())
+        reset = pair.wait_for_event(pair.robot, mpdgram.Reset)
+    lost_count = sum(event.count for event in events if isinstance(event, mpdgram.OutcomeReport)
+                     and event.outcome == mpdgram.Outcome.UNKNOWN)
+    check_promise(lost_count == 0 or not reset.is_planned_move,
+                  f"a planned move lost {lost_count} datagrams")
+
+
+@known_issue("An unread datagram keeps `AsyncDriver` polling")
+def test_expired_datagram_becomes_a_gap_without_receive(tmp_path: Path) -> None:
+    with contextlib.closing(LoopbackPair(tmp_path)) as pair:
+        pair.open_gateway()
+        pair.open_robot()
+        pair.wait_for_event(pair.gateway, mpdgram.Connected)
+        with mock.patch.object(pair.gateway, "receive", return_value=None):
+            pair.drive_until(lambda: try_send(pair.robot.send, b"unread") is not None)
+            end_time = time.monotonic() + LIFETIME_S + 1
+            pair.drive_until(lambda: time.monotonic() > end_time)
+            is_readable = all(pair.gateway.process() or pair.gateway.wait_until_readable(0)
+                              for _ in range(100))
+    check_promise(not is_readable, "the expired datagram keeps the descriptor readable")
