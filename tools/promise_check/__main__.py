@@ -17,6 +17,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .builds import ROLE_NAMES, Builds, parse_role_builds
 from .daemon_config import create_keys
 from .history import load_history
 from .injector import Injector
@@ -35,6 +36,10 @@ def parse_arguments() -> argparse.Namespace:
                         help="omit the timing checks, which need an idle machine")
     parser.add_argument("--build-directory", type=Path, default=REPOSITORY_ROOT / "build",
                         help="contains mpdgram and libmpdgram.so")
+    parser.add_argument("--role-builds", type=parse_role_builds, action="append", default=[],
+                        metavar="ROLE=DIRECTORY[,DIRECTORY...]",
+                        help=f"the builds of one role ({', '.join(ROLE_NAMES)}); its nodes start "
+                             "with different ones, and each restart takes the next")
     parser.add_argument("--recheck", type=Path, metavar="DIRECTORY",
                         help="check the records that a failed run has kept, without a new run")
     return parser.parse_args()
@@ -48,13 +53,13 @@ def enter_namespaces(build_directory: Path) -> None:
                           "--kill-child", sys.executable, *sys.orig_argv[1:]])
 
 
-def record_run(binary: Path, seed: int, fault_duration_s: float) -> None:
+def record_run(builds: Builds, seed: int, fault_duration_s: float) -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    create_keys(binary)
+    create_keys(builds.default_directory / "mpdgram")
     plan = Plan(seed, time.time() + STARTUP_DURATION_S, fault_duration_s)
     Path("plan.pickle").write_bytes(pickle.dumps(plan))
     executor = ThreadPoolExecutor(len(NODES))
-    list(executor.map(lambda node: Injector(binary, plan, node).run_plan(), NODES.values()))
+    list(executor.map(lambda node: Injector(builds, plan, node).run_plan(), NODES.values()))
 
 
 def main() -> ExitStatus:
@@ -63,11 +68,12 @@ def main() -> ExitStatus:
     if os.getpid() != 1:
         enter_namespaces(build_directory)
     binary = build_directory / "mpdgram"
+    builds = Builds(build_directory, dict(arguments.role_builds))
     os.chdir(arguments.recheck or tempfile.mkdtemp(prefix="promise-check-"))
     gc.disable()  # The history has millions of objects and no reference cycles.
     try:
         if not arguments.recheck:
-            record_run(binary, arguments.seed, arguments.fault_duration_s)
+            record_run(builds, arguments.seed, arguments.fault_duration_s)
         history = load_history(binary, pickle.loads(Path("plan.pickle").read_bytes()))
         status = check_history(history, checks_timing=not arguments.safety_only)
     except (Exception, KeyboardInterrupt):

@@ -1,6 +1,7 @@
 """Starts the processes of one node, and applies the plan's faults to its endpoint."""
 
 import itertools
+import os
 import resource
 import shutil
 import socket
@@ -11,6 +12,7 @@ import time
 from pathlib import Path
 from signal import Signals
 
+from .builds import Builds
 from .daemon_config import make_daemon_arguments
 from .plan import SUPERVISOR, Fault, FaultKind, Node, Plan, Role
 from .records import AppliedFault, ClientKill, ProcessExit, Recorder
@@ -29,8 +31,10 @@ def copy_live_file(source: str, destination: str) -> None:
 
 
 class Injector:
-    def __init__(self, binary: Path, plan: Plan, node: Node) -> None:
-        self._binary = binary
+    def __init__(self, builds: Builds, plan: Plan, node: Node) -> None:
+        self._builds = builds
+        self._endpoint_start_counts = itertools.count()
+        self._application_start_counts = itertools.count()
         self._plan = plan
         self._node = node
         self._recorder = Recorder(f"injector-{node.name}")
@@ -40,7 +44,7 @@ class Injector:
         self._backup_directory = Path("backups", node.name)
         if node.name == SUPERVISOR:  # The earlier phases have one driver.
             time.sleep(max(0, plan.fault_start_time - time.time()))
-        self._relay = (self._start_child("relay", next(self._launch_ids))
+        self._relay = (self._start_child("relay", next(self._launch_ids), builds.default_directory)
                        if node.role != Role.GATEWAY else None)
         self._application = self._start_application() if node.is_daemon else None
         self._endpoint = self._start_endpoint()
@@ -106,8 +110,10 @@ class Injector:
 
     def _start_application(self) -> "subprocess.Popen[bytes]":
         self._application_launch_id = next(self._launch_ids)
+        build_directory = self._builds.get_application_directory(
+            self._node, next(self._application_start_counts))
         return self._start_child("client" if self._node.has_client else "channel",
-                                 self._application_launch_id)
+                                 self._application_launch_id, build_directory)
 
     def _stop_application(self, application: "subprocess.Popen[bytes]") -> None:
         if self._node.has_client:
@@ -149,22 +155,27 @@ class Injector:
     def _start_endpoint(self) -> "subprocess.Popen[bytes]":
         self._state_directory.mkdir(parents=True, exist_ok=True)
         self._launch_id = next(self._launch_ids)
+        build_directory = self._builds.get_endpoint_directory(
+            self._node, next(self._endpoint_start_counts))
         if not self._node.is_daemon:
-            return self._start_child("library", self._launch_id)
-        process = self._start_process(str(self._binary), *make_daemon_arguments(self._node))
+            return self._start_child("library", self._launch_id, build_directory)
+        self._binary: Path = build_directory / "mpdgram"
+        process = self._start_process(
+            build_directory, str(self._binary), *make_daemon_arguments(self._node))
         if self._node.has_udp_channels() and self._node.role != Role.OPERATOR:
             threading.Thread(target=record_scheduling_delays,
                              args=(process, self._node.name, self._launch_id)).start()
         return process
 
-    def _start_child(self, kind: str, launch_id: int) -> "subprocess.Popen[bytes]":
-        process = self._start_process(sys.executable, "-m", f"{__package__}.child", kind,
-                                      self._node.name, str(launch_id))
+    def _start_child(self, kind: str, launch_id: int,
+                     build_directory: Path) -> "subprocess.Popen[bytes]":
+        process = self._start_process(build_directory, sys.executable, "-m", f"{__package__}.child",
+                                      kind, self._node.name, str(launch_id))
         if not process.stdout or not process.stdout.readline():
             raise ChildProcessError(f"the {kind} process of {self._node.name} did not start")
         return process
 
-    def _start_process(self, *command: str) -> "subprocess.Popen[bytes]":
+    def _start_process(self, build_directory: Path, *command: str) -> "subprocess.Popen[bytes]":
         # A local client must have the clock of its daemon.
         offset_s = (self._node.index * 1000 if self._node.has_client
                     else self._generator.randrange(1_000_000))
@@ -173,4 +184,5 @@ class Injector:
             return subprocess.Popen(
                 ["unshare", "--time", f"--monotonic={offset_s}", f"--boottime={offset_s}",
                  *command], stdout=subprocess.PIPE, stderr=log, restore_signals=False,
+                env=os.environ | {"MPDGRAM_LIBRARY": str(build_directory / "libmpdgram.so")},
                 start_new_session=True)  # A newly orphaned group with a paused member gets SIGHUP.
