@@ -4,6 +4,7 @@
 // Boost 1.75.
 
 #include <cstddef>
+#include <cstdlib>
 #include <type_traits>
 
 #include <boost/preprocessor/repetition/enum_params.hpp>
@@ -14,7 +15,9 @@ namespace mpdgram {
 /// Converts to the type of any member, in order to count the members of an aggregate.
 struct AnyMember {
   template <typename Member>
-  operator Member() const;  // NOLINT(google-explicit-constructor)
+  operator Member() const {  // NOLINT(google-explicit-constructor)
+    std::abort();
+  }
 };
 
 template <typename Aggregate, typename... Members>

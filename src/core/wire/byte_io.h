@@ -4,11 +4,18 @@
 // effect, so that a caller checks once, after a group of fields.
 
 #include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 
 namespace mpdgram::wire {
+
+/// A varint is unsigned LEB128: 7 bits per byte, least significant first. The high bit is set in
+/// each byte but the last.
+[[nodiscard]] constexpr std::size_t get_varint_size(std::uint64_t value) {
+  return (static_cast<std::size_t>(std::bit_width(value | 1U)) + 6) / 7;
+}
 
 class ByteReader {
  public:
@@ -33,6 +40,25 @@ class ByteReader {
       value = value << 8U | std::to_integer<std::uint64_t>(byte);
     }
     return static_cast<Integer>(value);
+  }
+
+  /// Fails if the value exceeds 64 bits.
+  std::uint64_t read_varint() {
+    std::uint64_t value = 0;
+    for (std::size_t index = 0; index < bytes_.size(); ++index) {
+      const auto byte = std::to_integer<std::uint64_t>(bytes_[index]);
+      if (index + 1 == get_varint_size(UINT64_MAX) && byte > 1) {
+        break;
+      }
+      value |= (byte & 0x7FU) << (7 * index);
+      if (byte < 0x80U) {
+        bytes_ = bytes_.subspan(index + 1);
+        return value;
+      }
+    }
+    has_failed_ = true;
+    bytes_ = {};
+    return 0;
   }
 
   [[nodiscard]] std::size_t get_remaining_size() const { return bytes_.size(); }
@@ -69,6 +95,13 @@ class ByteWriter {
     for (std::byte& byte : reserve_bytes(Size)) {
       shift -= 8;
       byte = static_cast<std::byte>(value >> shift);
+    }
+  }
+
+  void write_varint(std::uint64_t value) {
+    for (std::byte& byte : reserve_bytes(get_varint_size(value))) {
+      byte = static_cast<std::byte>(value < 0x80U ? value : value | 0x80U);
+      value >>= 7U;
     }
   }
 
