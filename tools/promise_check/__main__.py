@@ -19,9 +19,11 @@ from pathlib import Path
 
 from .builds import ROLE_NAMES, Builds, parse_role_builds
 from .daemon_config import create_keys
-from .history import load_history
-from .injector import Injector
+from .delivery_checks import check_tail_gaps
+from .history import add_resolutions, load_history
+from .injector import PROCESS_TIMEOUT_S, Injector
 from .plan import NODES, Plan
+from .records import Recorder, Shutdown
 from .report import ExitStatus, check_history
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
@@ -33,7 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--fault-duration-s", type=float, default=60)
     parser.add_argument("--safety-only", action="store_true",
-                        help="omit the timing checks, which need an idle machine")
+                        help="omit the timing checks and the mutations, which need an idle machine")
     parser.add_argument("--build-directory", type=Path, default=REPOSITORY_ROOT / "build",
                         help="contains mpdgram and libmpdgram.so")
     parser.add_argument("--role-builds", type=parse_role_builds, action="append", default=[],
@@ -55,11 +57,18 @@ def enter_namespaces(build_directory: Path) -> None:
 
 def record_run(builds: Builds, seed: int, fault_duration_s: float) -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)  # For the lease.
     create_keys(builds.default_directory / "mpdgram")
     plan = Plan(seed, time.time() + STARTUP_DURATION_S, fault_duration_s)
     Path("plan.pickle").write_bytes(pickle.dumps(plan))
     executor = ThreadPoolExecutor(len(NODES))
-    list(executor.map(lambda node: Injector(builds, plan, node).run_plan(), NODES.values()))
+    injectors = list(executor.map(lambda node: Injector(builds, plan, node), NODES.values()))
+    list(executor.map(Injector.apply_faults, injectors))
+    deadline = time.time() + PROCESS_TIMEOUT_S
+    while any(check_tail_gaps(load_history(plan))) and time.time() < deadline:
+        time.sleep(1)
+    Recorder("main").write_record(Shutdown(time.time()))
+    list(executor.map(Injector.stop_processes, injectors))
 
 
 def main() -> ExitStatus:
@@ -74,8 +83,8 @@ def main() -> ExitStatus:
     try:
         if not arguments.recheck:
             record_run(builds, arguments.seed, arguments.fault_duration_s)
-        history = load_history(binary, pickle.loads(Path("plan.pickle").read_bytes()))
-        status = check_history(history, checks_timing=not arguments.safety_only)
+        history = load_history(pickle.loads(Path("plan.pickle").read_bytes()))
+        status = check_history(add_resolutions(history, binary), arguments.safety_only)
     except (Exception, KeyboardInterrupt):
         traceback.print_exc()
         status = ExitStatus.INVALID_RUN

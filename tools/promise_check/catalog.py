@@ -1,7 +1,8 @@
 """Every check, with a mutation of the recorded history that the check must detect.
 
-Each run applies the mutations too. That shows that a check can fail, and that the run has
-exercised it: a history without gaps, for example, does not change when its gaps are removed.
+tests/promise_check applies the mutations to a fixed history, which shows that each check can fail.
+A run without --safety-only applies them too, which shows that it has exercised each check: a
+history without gaps, for example, does not change when its gaps are removed.
 """
 
 from collections.abc import Callable, Iterator
@@ -42,6 +43,11 @@ def swap_log_kinds(history: History) -> History:
     return replace(history, log_entries={
         entry._replace(kind=1 - entry.kind) if entry.kind < 2 and entry.sequence < 50 else entry
         for entry in history.log_entries})
+
+
+def remove_tail_gaps(history: History) -> History:
+    return replace(history, gaps=[
+        gap for gap in history.gaps if gap.time <= history.plan.traffic_end_time - 1])
 
 
 def delay_resets(history: History) -> History:
@@ -117,8 +123,11 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
         change_field("deliveries", "age_bound_s", lambda delivery: delivery.age_bound_s - 0.01),
     delivery_checks.check_gaps_are_exclusive: repeat_record("gaps"),
     delivery_checks.check_gaps_are_complete: remove_records("gaps", lambda gap: gap.sequence < 50),
-    delivery_checks.check_tail_gaps: lambda history: remove_records(
-        "gaps", lambda gap: gap.time > history.plan.traffic_end_time - 1)(history),
+    delivery_checks.check_tail_gaps: remove_tail_gaps,
+    delivery_checks.check_delivered_was_transmitted:
+        remove_records("packets", lambda packet: packet.sequence == 0),
+    delivery_checks.check_progress:
+        remove_records("deliveries", lambda delivery: delivery.node == "robot-0"),
     control_checks.check_lease_is_exclusive: ignore_supervisor_after_restart,
     control_checks.check_preemption_is_final: merge_operator_processes,
     control_checks.check_exempt_channel_is_open:
@@ -174,4 +183,5 @@ TIMING_CHECKS: dict[Callable[[History], timing_checks.Measurement], Mutation] = 
     timing_checks.measure_missing_writable_ratio: remove_records("events", lambda _: True),
     timing_checks.measure_unrecovered_flow_ratio:
         remove_records("deliveries", lambda delivery: delivery.node == "robot-0"),
+    timing_checks.measure_late_tail_gap_count: remove_tail_gaps,
 }

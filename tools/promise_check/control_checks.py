@@ -61,12 +61,13 @@ def check_preemption_is_final(history: History) -> Iterator[str]:
 
 
 def check_exempt_channel_is_open(history: History) -> Iterator[str]:
-    """Some datagram of a gateway's application arrives between two commands of one operator."""
-    senders = [sender for sender, _ in groupby(
-        (delivery for delivery in history.deliveries if delivery.node == LEASED_ROBOT
-         and delivery.time < history.plan.restart_start_time), lambda item: item.sender)]
-    if not any(is_operator(holder) and holder == next_holder and not is_operator(sender)
-               for holder, sender, next_holder in zip(senders, senders[1:], senders[2:])):
+    """Some datagram of a gateway's application arrives while an operator provably has the lease."""
+    runs = [list(run) for _, run in groupby(list_commands(history), lambda item: item.sender)]
+    if not any(is_operator(run[0].sender) and run[0].time < delivery.time < run[-1].time
+               and was_renewed(run, delivery.time)
+               for delivery in history.deliveries
+               if delivery.node == LEASED_ROBOT and not is_operator(delivery.sender)
+               for run in runs):
         yield f"no datagram on channel {EXEMPT_CHANNEL} arrived during a lease"
 
 

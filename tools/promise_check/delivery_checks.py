@@ -5,8 +5,9 @@ from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import replace
 
-from .history import History, get_incoming_stream, is_operator
-from .plan import CHANNELS, GATEWAY_NAMES, LEASED_ROBOT, NODES
+from .history import History, Position, get_incoming_stream, is_operator
+from .plan import CHANNELS, GATEWAY_NAMES, LEASED_ROBOT, NODES, Role, list_nodes
+from .records import Delivery
 from .workload import MAX_UDP_PAYLOAD_SIZE
 
 # The resolution of lifetimes on the wire, and the wall clock's slew over one lifetime.
@@ -122,12 +123,46 @@ def check_gaps_are_complete(history: History) -> Iterator[str]:
                 yield f"{stream}: {sequence - 1} is neither delivered nor in a gap"
 
 
-def check_tail_gaps(history: History) -> Iterator[str]:
-    """A connection that outlasts the idle phase has accounted for every transmitted datagram."""
-    streams = {stream for stream, reset in history.get_events("reset").items()
-               if reset.time >= history.plan.shutdown_time}
+def list_missing_gaps(history: History, end_time: float) -> Iterator[Position]:
+    """Yield what the connections that last until `end_time` have not accounted for by then."""
+    resets = history.get_events("reset")
+    streams = {
+        stream for stream, event in history.get_events("connected").items()
+        if (resets.get(stream) or history.find_exit(event.node, event.time)).time >= end_time}
     for position in history.transmitted_positions - history.deliveries_by_position.keys():
         if position[0] in streams and position[0].robot != LEASED_ROBOT:
             gap = history.gaps_by_position.get(position)
-            if not gap or gap.time >= history.plan.shutdown_time:
-                yield f"{position} was transmitted, and is neither delivered nor in a gap"
+            if not gap or gap.time >= end_time:
+                yield position
+
+
+def check_tail_gaps(history: History) -> Iterator[str]:
+    """A connection that outlasts the idle phase has accounted for every transmitted datagram."""
+    for position in list_missing_gaps(history, history.shutdown_time):
+        yield f"{position} was transmitted, and is neither delivered nor in a gap"
+
+
+def check_delivered_was_transmitted(history: History) -> Iterator[str]:
+    """Also shows that the relays understand the packets, which other checks rely on."""
+    streams = {get_incoming_stream(entry.connection) for entry in history.log_entries}
+    for position in history.deliveries_by_position.keys() - history.transmitted_positions:
+        if position[0] in streams:
+            yield f"{position} was delivered, and no relay has seen it"
+
+
+def find_idle_flows(deliveries: Iterable[Delivery]) -> dict[tuple[str, Role, Role], bool]:
+    """Return whether each robot's flow to and from its peers' role lacks a delivery."""
+    active_flows = {(delivery.robot, NODES[delivery.sender].role, NODES[delivery.node].role)
+                    for delivery in deliveries}
+    flows = []
+    for robot in list_nodes(Role.ROBOT):
+        peer_role = Role.OPERATOR if robot.name == LEASED_ROBOT else Role.GATEWAY
+        flows += [(robot.name, Role.ROBOT, peer_role), (robot.name, peer_role, Role.ROBOT)]
+    return {flow: flow not in active_flows for flow in flows}
+
+
+def check_progress(history: History) -> Iterator[str]:
+    """A run without deliveries would pass the other checks."""
+    for flow, is_idle in find_idle_flows(history.deliveries).items():
+        if is_idle:
+            yield f"{flow} has no delivery in the whole run"

@@ -1,9 +1,10 @@
 """Everything that a run observed, with the indexes that the checks share."""
 
 import json
+import math
 import subprocess
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -61,9 +62,10 @@ class History:
     client_kills: list[records.ClientKill]
     log_entries: set[log_reader.LogEntry]
     relayed_datagrams: set[tuple[int, int]]  # Unconfirmed ones, by epoch and sequence number.
-    reconcile_status: int
-    resolutions: dict[Position, str]
-    command_resolutions: dict[CommandId, str]
+    shutdown_time: float
+    reconcile_status: int = 0
+    resolutions: dict[Position, str] = field(default_factory=dict)
+    command_resolutions: dict[CommandId, str] = field(default_factory=dict)
 
     @cached_property
     def offers_by_payload(self) -> dict[int, records.Offer]:
@@ -119,18 +121,26 @@ class History:
 
     def find_exit(self, node: str, time: float) -> records.ProcessExit:
         """Return the exit of the endpoint process that `node` ran at `time`."""
-        return next(record for record in self.exits if record.node == node and record.time >= time)
+        return next(
+            (record for record in self.exits if record.node == node and record.time >= time),
+            records.ProcessExit(node, -1, None, 0, math.inf))  # The run has not ended.
 
     def has_fault(self, node: str, kind: str, start_time: float, end_time: float) -> bool:
         return any(fault.node == node and fault.kind == kind and fault.start_time <= end_time
                    and start_time <= fault.end_time for fault in self.faults)
+
+    def has_complete_log(self, node: str, start_time: float, end_time: float) -> bool:
+        """Return whether one process ran in this interval, with a disk, and exited in order."""
+        process_exit = self.find_exit(node, start_time)
+        return (process_exit.time >= end_time and process_exit.signal == "SIGTERM"
+                and not self.has_fault(node, "FULL_DISK", start_time, process_exit.time))
 
     def has_pause(self, node: str, start_time: float, end_time: float) -> bool:
         return any(self.has_fault(node, kind, start_time, end_time)
                    for kind in ("PAUSE", "PAUSE_APPLICATION"))
 
 
-def run_reconcile(binary: Path) -> tuple[int, dict[Position, str], dict[CommandId, str]]:
+def add_resolutions(history: History, binary: Path) -> History:
     result = subprocess.run([binary, "reconcile", "state"], capture_output=True, check=False)
     Path("reconcile.stderr").write_bytes(result.stderr)
     names = {path.read_text(): path.stem for path in Path().glob("*.pub")}
@@ -145,10 +155,11 @@ def run_reconcile(binary: Path) -> tuple[int, dict[Position, str], dict[CommandI
         elif robot in NODES and row["direction"] == "up":
             for offset in range(row["count"]):
                 command_resolutions[robot, row["first_sequence"] + offset] = row["resolution"]
-    return result.returncode, resolutions, command_resolutions
+    return replace(history, reconcile_status=result.returncode, resolutions=resolutions,
+                   command_resolutions=command_resolutions)
 
 
-def load_history(binary: Path, plan: Plan) -> History:
+def load_history(plan: Plan) -> History:
     groups: dict[type, list[Any]] = defaultdict(list)
     for record in records.read_records():
         groups[type(record)].append(record)
@@ -158,4 +169,4 @@ def load_history(binary: Path, plan: Plan) -> History:
         groups[records.Gap], groups[records.Outcome], groups[records.ConnectionEvent],
         groups[records.DataPacket], groups[records.AppliedFault], groups[records.SchedulingDelay],
         groups[records.ProcessExit], groups[records.ClientKill], log_entries, relayed_datagrams,
-        *run_reconcile(binary))
+        min((shutdown.time for shutdown in groups[records.Shutdown]), default=math.inf))

@@ -1,5 +1,6 @@
 """Starts the processes of one node, and applies the plan's faults to its endpoint."""
 
+import contextlib
 import itertools
 import os
 import resource
@@ -18,19 +19,20 @@ from .plan import SUPERVISOR, Fault, FaultKind, Node, Plan, Role
 from .records import AppliedFault, ClientKill, ProcessExit, Recorder
 from .scheduling import record_scheduling_delays
 
-PROCESS_TIMEOUT_S = 30
+PROCESS_TIMEOUT_S = 120
 LAUNCH_IDS_PER_NODE = 10000
 
 
 def copy_live_file(source: str, destination: str) -> None:
     """Read once, up to the initial size, because a segment's padding may become a commit."""
-    size = Path(source).stat().st_size
-    with open(source, "rb", buffering=0) as file:
-        Path(destination).write_bytes(file.read(size))
-    shutil.copystat(source, destination)
+    with contextlib.suppress(FileNotFoundError), open(source, "rb", buffering=0) as file:
+        Path(destination).write_bytes(file.read(os.fstat(file.fileno()).st_size))
+        shutil.copystat(source, destination)
 
 
 class Injector:
+    _endpoint: "subprocess.Popen[bytes]"
+
     def __init__(self, builds: Builds, plan: Plan, node: Node) -> None:
         self._builds = builds
         self._endpoint_start_counts = itertools.count()
@@ -42,14 +44,15 @@ class Injector:
         self._launch_ids = itertools.count(node.index * LAUNCH_IDS_PER_NODE)
         self._state_directory = Path("state", node.name)
         self._backup_directory = Path("backups", node.name)
-        if node.name == SUPERVISOR:  # The earlier phases have one driver.
-            time.sleep(max(0, plan.fault_start_time - time.time()))
         self._relay = (self._start_child("relay", next(self._launch_ids), builds.default_directory)
                        if node.role != Role.GATEWAY else None)
         self._application = self._start_application() if node.is_daemon else None
-        self._endpoint = self._start_endpoint()
 
-    def run_plan(self) -> None:
+    def apply_faults(self) -> None:
+        """Start the endpoint, and return at the end of the idle phase."""
+        if self._node.name == SUPERVISOR:  # The earlier phases have one driver.
+            time.sleep(max(0, self._plan.fault_start_time - time.time()))
+        self._endpoint = self._start_endpoint()
         self._wait_until(self._plan.restart_start_time)
         if self._node.is_daemon:
             self._wait_for_daemon_start()
@@ -61,7 +64,9 @@ class Injector:
             self._apply_fault(fault)
             self._recorder.write_record(
                 AppliedFault(self._node.name, fault.kind.name, start_time, time.time()))
-        self._wait_until(self._plan.shutdown_time)
+        self._wait_until(self._plan.idle_end_time)
+
+    def stop_processes(self) -> None:
         self._stop_endpoint(Signals.SIGTERM)
         if self._application:
             self._stop_application(self._application)

@@ -117,12 +117,8 @@ def get_scheduling_delay(history: History, node: str, time: float) -> float:
 
 def check_log_is_complete(history: History) -> Iterator[str]:
     """A process that exits in order, and whose disk worked, has logged all of its deliveries."""
-    streams = set()
-    for stream, event in history.get_events("connected").items():
-        process_exit = history.find_exit(event.node, event.time)
-        if process_exit.signal == "SIGTERM" and not history.has_fault(
-                event.node, "FULL_DISK", event.time, process_exit.time):
-            streams.add(stream)
+    streams = {stream for stream, event in history.get_events("connected").items()
+               if history.has_complete_log(event.node, event.time, event.time)}
     logged = history.get_logged_positions(log_reader.DELIVERED)
     send_calls = defaultdict(list)
     for delivery in history.deliveries:

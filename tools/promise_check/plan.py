@@ -167,7 +167,7 @@ class Plan:
         self.fault_start_time = self.crash_start_time + gateway_count * CRASH_INTERVAL_S
         self.fault_end_time = self.fault_start_time + fault_phase_s
         self.traffic_end_time = self.fault_end_time + RECOVERY_PHASE_S
-        self.shutdown_time = self.traffic_end_time + IDLE_PHASE_S
+        self.idle_end_time = self.traffic_end_time + IDLE_PHASE_S
         self.faults = {name: list(self._draw_faults(node)) for name, node in NODES.items()}
         for name, faults in PREEMPTION_FAULTS.items():
             self.faults[name] += [

@@ -128,8 +128,14 @@ class ClientKill(NamedTuple):
     launch_id: int
 
 
+class Shutdown(NamedTuple):
+    """Follows the idle phase, which a slow host extends until the last gaps are reported."""
+
+    time: float
+
+
 Record = (Offer | SendResult | Delivery | Gap | Outcome | ConnectionEvent | DataPacket
-          | AppliedFault | SchedulingDelay | ProcessExit | ClientKill)
+          | AppliedFault | SchedulingDelay | ProcessExit | ClientKill | Shutdown)
 
 
 class Recorder:

@@ -1,6 +1,7 @@
 """Safety checks of what passes between the leased robot and its operators."""
 
 import bisect
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
@@ -8,6 +9,10 @@ from itertools import pairwise
 from .history import History, Stream, is_operator
 from .plan import CHANNELS, LEASE_DURATION_S, LEASED_ROBOT, NODES
 from .records import ConnectionEvent, Delivery, Gap, Offer, Outcome
+
+ACTIVITY_INTERVAL_S = 0.1
+# A stalled host delivers in no interval, so it extends the time that a notice may take.
+NOTICE_ACTIVITY_INTERVAL_COUNT = 15
 
 
 def is_relayed(delivery: Delivery) -> bool:
@@ -46,9 +51,13 @@ def check_relayed_losses_have_gaps(history: History) -> Iterator[str]:
     for (node, sender, channel), deliveries in flows.items():
         times = list_notice_times(history, node, sender)
         offers = offers_by_flow[sender, channel]
+        active_times = sorted({delivery.time // ACTIVITY_INTERVAL_S * ACTIVITY_INTERVAL_S
+                               for delivery in history.deliveries if delivery.node == node})
         for previous, delivery in pairwise(deliveries):
             index = bisect.bisect(offers, previous.payload_id, key=lambda offer: offer.payload_id)
-            end_time = delivery.time + LEASE_DURATION_S
+            end_index = bisect.bisect(active_times, delivery.time) + NOTICE_ACTIVITY_INTERVAL_COUNT
+            end_time = max(delivery.time + LEASE_DURATION_S,
+                           active_times[end_index] if end_index < len(active_times) else math.inf)
             if (0 < index < len(offers) and offers[index].payload_id < delivery.payload_id
                     and end_time < deliveries[-1].time
                     and not any(offers[index - 1].time <= time <= end_time for time in times)):
@@ -65,13 +74,14 @@ def check_relayed_batch_flags(history: History) -> Iterator[str]:
 
 def check_reconciled_commands(history: History) -> Iterator[str]:
     """The row of an unknown command agrees with what the robot's application has read."""
-    if not history.command_resolutions:
-        yield "no operator has a row, although each run partitions some"
     payload_ids = {delivery.payload_id for delivery in history.deliveries}
     for outcome in history.outcomes:
         result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
-        if result and outcome.outcome == "unknown":
+        if result and outcome.outcome == "unknown" and is_operator(outcome.node):
             resolution = history.command_resolutions.get((outcome.node, outcome.sequence))
+            if resolution is None and outcome.sequence and history.has_complete_log(
+                    outcome.node, result.capture_time, outcome.time):
+                yield f"{outcome} has no row"
             if resolution == ("not_delivered" if result.payload_id in payload_ids else "delivered"):
                 yield f"{outcome} is falsely resolved as {resolution}"
 
@@ -79,6 +89,7 @@ def check_reconciled_commands(history: History) -> Iterator[str]:
 def check_reconciled_relayed_datagrams(history: History) -> Iterator[str]:
     """The row of an unconfirmed relayed datagram agrees with what the applications have read."""
     # The robot's application gets no outcomes, so a packet's size and time identify its payload.
+    # It passed the gateway's deadline check after each earlier datagram of its stream was offered.
     offers_by_size = defaultdict(list)
     for offer in history.offers:
         if offer.node == LEASED_ROBOT:
@@ -88,12 +99,19 @@ def check_reconciled_relayed_datagrams(history: History) -> Iterator[str]:
     epochs = {entry.connection.connection_id: entry.connection.epoch
               for entry in history.log_entries if entry.connection.robot == LEASED_ROBOT}
     read_ids = {delivery.payload_id for delivery in history.deliveries}
+    offer_times = defaultdict(list)
+    for (stream, sequence), delivery in history.deliveries_by_position.items():
+        if stream.robot == LEASED_ROBOT and delivery.payload_id in history.offers_by_payload:
+            offer_times[stream].append(
+                (sequence, history.offers_by_payload[delivery.payload_id].time))
     for packet in history.packets:
         stream = Stream(LEASED_ROBOT, epochs.get(packet.connection_id, 0), packet.is_uplink)
         if packet.ends_datagram and (stream, packet.sequence) in history.relayed_positions:
             resolution = history.resolutions.get((stream, packet.sequence), "indeterminate")
+            min_send_time = max((time for sequence, time in offer_times[stream]
+                                 if sequence < packet.sequence), default=0.0)
             if resolution != "indeterminate" and not any(
-                    offer.time <= packet.time <= deadline
+                    offer.time <= packet.time and min_send_time <= deadline
                     and (offer.payload_id in read_ids) == (resolution == "delivered")
                     for offer, deadline in offers_by_size[packet.end]):
                 yield f"{stream}: {packet.sequence} is falsely resolved as {resolution}"

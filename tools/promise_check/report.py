@@ -39,17 +39,17 @@ def report_check(name: str, detail: str, status: ExitStatus, detects_mutation: b
     return status
 
 
-def check_history(history: History, checks_timing: bool) -> ExitStatus:
+def check_history(history: History, is_safety_only: bool) -> ExitStatus:
     print_counts(history)
     statuses = set()
     for check, mutate in SAFETY_CHECKS.items():
         violations = list(check(history))
         status = ExitStatus.SAFETY_VIOLATED if violations else ExitStatus.PASSED
-        statuses.add(report_check(
-            check.__name__, f"{len(violations)} violations", status, any(check(mutate(history)))))
+        statuses.add(report_check(check.__name__, f"{len(violations)} violations", status,
+                                  is_safety_only or any(check(mutate(history)))))
         for violation in violations[:MAX_EXAMPLE_COUNT]:
             print(f"    {violation}")
-    for measure, mutate in TIMING_CHECKS.items() if checks_timing else ():
+    for measure, mutate in () if is_safety_only else TIMING_CHECKS.items():
         result = measure(history)
         status = ExitStatus.PASSED if result.is_within_limit() else ExitStatus.TIMING_MISSED
         detail = f"{result.value:.3g}, limit {result.limit:g}, {result.sample_count} samples"

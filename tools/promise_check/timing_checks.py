@@ -4,9 +4,9 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
+from .delivery_checks import find_idle_flows, list_missing_gaps
 from .history import History
-from .plan import (CHANNELS, LEASED_ROBOT, MESSAGE_CHANNEL, NODES, PATH_DEATH_OFFSETS_S,
-                   PATH_PHASE_S, Node, Role, list_nodes)
+from .plan import CHANNELS, MESSAGE_CHANNEL, NODES, PATH_DEATH_OFFSETS_S, PATH_PHASE_S, Node, Role
 
 # Allows for the relays' greatest delay, and for scheduling.
 TIMEOUT_MARGIN_S = 1.0
@@ -113,7 +113,7 @@ def measure_missing_writable_ratio(history: History) -> Measurement:
     """A would_block is followed by a Writable event or a reset, unless the process is killed."""
     latest_times: dict[tuple[int, str], float] = defaultdict(float)
     for event in history.events:
-        if event.kind != "connected" and event.time < history.plan.shutdown_time:
+        if event.kind != "connected" and event.time < history.plan.idle_end_time:
             latest_times[event.launch_id, event.robot] = event.time
     return measure_ratio([
         result.capture_time > latest_times[result.launch_id, result.robot]
@@ -125,12 +125,12 @@ def measure_missing_writable_ratio(history: History) -> Measurement:
 def measure_unrecovered_flow_ratio(history: History) -> Measurement:
     """After the faults, every robot delivers in both directions, and an operator has the lease."""
     recovery_time = history.plan.fault_end_time + RECOVERY_TIMEOUT_S
-    flows = {(delivery.robot, NODES[delivery.sender].role, NODES[delivery.node].role)
-             for delivery in history.deliveries
-             if 0 < delivery.time - recovery_time < RECOVERY_WINDOW_S}
-    failures = []
-    for robot in list_nodes(Role.ROBOT):
-        peer_role = Role.OPERATOR if robot.name == LEASED_ROBOT else Role.GATEWAY
-        failures.append((robot.name, Role.ROBOT, peer_role) not in flows)
-        failures.append((robot.name, peer_role, Role.ROBOT) not in flows)
-    return measure_ratio(failures, 0)
+    return measure_ratio(list(find_idle_flows(
+        delivery for delivery in history.deliveries
+        if 0 < delivery.time - recovery_time < RECOVERY_WINDOW_S).values()), 0)
+
+
+def measure_late_tail_gap_count(history: History) -> Measurement:
+    """The idle phase as planned suffices for the last gaps."""
+    late_positions = list(list_missing_gaps(history, history.plan.idle_end_time))
+    return Measurement(len(late_positions), 0, len(history.gaps))

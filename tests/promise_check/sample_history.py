@@ -1,0 +1,189 @@
+"""A small history of a correct system, which exercises every check of tools/promise_check."""
+
+import itertools
+from dataclasses import dataclass, field
+
+from tools.promise_check import log_reader, records
+from tools.promise_check.history import History, Stream, is_operator
+from tools.promise_check.plan import (EXEMPT_CHANNEL, LEASED_ROBOT, MESSAGE_CHANNEL, NODES,
+                                      SUPERVISOR, Plan)
+
+# The phases start at 20 s (restarts), 40 s (crashes), 50 s (faults), 80 s (recovery) and 111 s.
+PLAN = Plan(seed=1, start_time=0.0, fault_phase_s=30.0)
+SHUTDOWN_TIME = 117.5
+TRANSIT_S = 0.12
+COMMAND_CHANNEL = 3
+
+
+def list_times(start_time: float, end_time: float, rate: float) -> list[float]:
+    return [start_time + index / rate for index in range(round((end_time - start_time) * rate))]
+
+
+@dataclass
+class Connection:
+    robot: str
+    gateway: str
+    epoch: int
+    sequences: dict[bool, itertools.count] = field(
+        default_factory=lambda: {True: itertools.count(), False: itertools.count()})
+
+    def get_logged_connection(self, node: str) -> log_reader.LoggedConnection:
+        return log_reader.LoggedConnection(node, self.robot, self.epoch, self.epoch)
+
+
+class HistoryBuilder:
+    """Each node has one application, whose launch identifier is the node's index."""
+
+    def __init__(self) -> None:
+        self.history = History(PLAN, [], [], [], [], [], [], [], [], [], [], [], set(), set(),
+                               SHUTDOWN_TIME)
+        self._epochs = itertools.count(100)
+        self._payload_ids = itertools.count(1000)
+        self._launch_ids = itertools.count(1000)
+
+    def add_exit(self, node: str, signal: str | None, status: int, time: float) -> None:
+        self.history.exits.append(
+            records.ProcessExit(node, next(self._launch_ids), signal, status, time))
+
+    def add_event(self, connection: Connection, node: str, kind: str, time: float,
+                  is_planned_move: bool = False) -> None:
+        peer = connection.gateway if node == connection.robot else connection.robot
+        self.history.events.append(records.ConnectionEvent(
+            node, connection.robot, connection.epoch, NODES[node].index, peer, kind, time,
+            is_planned_move))
+
+    def add_connection(self, robot: str, gateway: str, time: float) -> Connection:
+        connection = Connection(robot, gateway, next(self._epochs))
+        for node in robot, gateway:
+            self.add_event(connection, node, "connected", time)
+        return connection
+
+    def add_resets(self, connection: Connection, time: float) -> None:
+        for node in connection.robot, connection.gateway:
+            self.add_event(connection, node, "reset", time)
+
+    def add_offer(self, connection: Connection, sender: str, time: float, channel: int = 1,
+                  size: int = 600, refusal: str | None = None) -> records.Offer:
+        """The payload identifier also serves as the checksum and as the send identifier."""
+        payload_id = next(self._payload_ids)
+        offer = records.Offer(sender, connection.robot, payload_id, channel, payload_id, size, time)
+        is_udp = NODES[sender].has_udp_channels()
+        self.history.offers.append(offer)
+        self.history.send_results.append(records.SendResult(
+            NODES[sender].index, connection.robot, payload_id, time, None if is_udp else payload_id,
+            refusal, None if is_udp else [True, True]))
+        return offer
+
+    def add_datagram(self, connection: Connection, sender: str, time: float, channel: int = 1,
+                     size: int = 600, is_lost: bool = False, is_acknowledged: bool = True,
+                     operator: str | None = None) -> None:
+        """`operator` gets a relayed copy of the robot's datagram."""
+        history, offer = self.history, self.add_offer(connection, sender, time, channel, size)
+        is_uplink = sender == connection.robot
+        transmitter, receiver = ((connection.robot, connection.gateway) if is_uplink
+                                 else (connection.gateway, connection.robot))
+        sequence, arrival_time = next(connection.sequences[is_uplink]), time + TRANSIT_S
+        history.packets.append(records.DataPacket(
+            connection.epoch, is_uplink, sequence, 0, size, False, None, True, time))
+        for node in filter(None, (receiver, operator)):
+            position = (node, connection.robot, connection.epoch, sequence)
+            if is_lost:
+                history.gaps.append(records.Gap(*position, arrival_time))
+            else:
+                history.deliveries.append(records.Delivery(
+                    *position, sender, offer.payload_id, channel, offer.checksum, TRANSIT_S + 0.02,
+                    arrival_time + 0.015, arrival_time + 0.016))
+        is_acknowledged = is_acknowledged and not is_lost
+        kinds = [(transmitter, log_reader.SENT),
+                 (receiver, log_reader.GAP if is_lost else log_reader.DELIVERED)]
+        for node, kind in kinds + [(transmitter, log_reader.ACKNOWLEDGED)] * is_acknowledged:
+            history.log_entries.add(
+                log_reader.LogEntry(connection.get_logged_connection(node), kind, sequence))
+        reported_sequence = offer.payload_id if is_operator(sender) else sequence
+        if not is_acknowledged:
+            resolution = "not_delivered" if is_lost else "delivered"
+            history.resolutions[
+                Stream(connection.robot, connection.epoch, is_uplink), sequence] = resolution
+            if is_operator(sender):
+                history.command_resolutions[sender, reported_sequence] = resolution
+        if not NODES[sender].has_udp_channels():
+            history.outcomes.append(records.Outcome(
+                sender, connection.robot, connection.epoch, reported_sequence, NODES[sender].index,
+                offer.payload_id, "delivered" if is_acknowledged else "unknown", time + 0.2))
+
+    def add_traffic(self, connection: Connection, start_time: float, end_time: float) -> None:
+        """Add datagrams in both directions. One in ten is lost, and one lacks its report."""
+        for index, time in enumerate(list_times(start_time, end_time, 10)):
+            for sender in connection.robot, connection.gateway:
+                self.add_datagram(connection, sender, time, is_lost=index % 10 == 3,
+                                  is_acknowledged=index % 10 != 5)
+
+    def add_takeover(self, connection: Connection, operator: str, start_time: float,
+                     end_time: float) -> None:
+        self.add_event(connection, operator, "connected", start_time)
+        for index, time in enumerate(list_times(start_time, end_time - 0.5, 10)):
+            has_faults = time > PLAN.fault_start_time
+            self.add_datagram(connection, operator, time, COMMAND_CHANNEL,
+                              is_lost=has_faults and index == 3, is_acknowledged=index != 5)
+            self.add_datagram(connection, LEASED_ROBOT, time, size=600 + index, operator=operator)
+            if index == 20:
+                self.add_datagram(connection, connection.gateway, time + 0.05, EXEMPT_CHANNEL)
+
+
+def add_moving_robot(builder: HistoryBuilder) -> Connection:
+    """robot-0 makes a planned move at 21 s, and loses its gateway at 42 s."""
+    first = builder.add_connection("robot-0", "gateway-0", 4.9)
+    second = builder.add_connection("robot-0", "gateway-1", 21)
+    builder.add_event(first, "robot-0", "reset", 21.2, is_planned_move=True)
+    builder.add_event(first, "gateway-0", "reset", 21.2)
+    builder.add_exit("gateway-1", "SIGKILL", -9, 42)
+    builder.add_event(second, "robot-0", "reset", 42.1)
+    third = builder.add_connection("robot-0", "gateway-0", 42.1)
+    for connection, start_time, end_time in (first, 5, 6), (second, 21, 22), (second, 35, 41.8), (
+            third, 42.1, 48):
+        for time in list_times(start_time, end_time, 40):
+            builder.add_datagram(connection, "robot-0", time)
+    builder.add_datagram(third, "robot-0", 60, MESSAGE_CHANNEL, size=100_000)
+    builder.add_offer(third, "robot-0", 61, refusal="would_block")
+    builder.add_event(third, "robot-0", "writable", 61.1)
+    return third
+
+
+def add_leased_robot(builder: HistoryBuilder) -> Connection:
+    """The supervisor preempts operator-1, outlasts a restart of the robot, and releases it."""
+    first = builder.add_connection(LEASED_ROBOT, "gateway-2", 1)
+    builder.add_takeover(first, "operator-1", 20, 28)
+    builder.add_event(first, "operator-1", "reset", 50)
+    builder.add_takeover(first, "operator-1", 86, 98)
+    builder.add_event(first, "operator-1", "reset", 98)
+    builder.add_exit("operator-1", None, 1, 98.1)
+    builder.add_takeover(first, SUPERVISOR, 98, 102)
+    builder.add_exit(LEASED_ROBOT, "SIGKILL", -9, 102)
+    builder.add_event(first, "gateway-2", "reset", 102.1)
+    second = builder.add_connection(LEASED_ROBOT, "gateway-2", 102.1)
+    builder.add_takeover(second, SUPERVISOR, 102.2, 108)
+    builder.history.faults.append(records.AppliedFault(SUPERVISOR, "TERMINATE", 108, 111))
+    builder.add_takeover(second, "operator-1", 109, 111)
+    builder.add_event(second, "operator-1", "reset", 112)
+    return second
+
+
+def build_history() -> History:
+    builder = HistoryBuilder()
+    connections = [add_moving_robot(builder), *(
+        builder.add_connection(f"robot-{index}", f"gateway-{index % 5}", 45)
+        for index in range(1, 10))]
+    builder.history.faults.append(records.AppliedFault("robot-5", "PAUSE_APPLICATION", 50, 50.5))
+    for time in list_times(49.6, 49.95, 40):
+        builder.add_datagram(connections[5], "gateway-0", time)
+    for connection in connections:
+        builder.add_traffic(connection, 87, 88)
+        builder.add_datagram(connection, connection.robot, 110.9, is_lost=True)
+    for connection in *connections, add_leased_robot(builder):
+        builder.add_resets(connection, SHUTDOWN_TIME + 0.1)
+    for node in NODES:
+        builder.add_exit(node, "SIGTERM", 0, SHUTDOWN_TIME + 0.2)
+    history = builder.history
+    for record_list in history.deliveries, history.events, history.exits:
+        record_list.sort(key=lambda record: record.time)
+    return history

@@ -1,0 +1,57 @@
+"""Each check of tools/promise_check accepts a correct history, and detects its mutation."""
+
+import inspect
+import pkgutil
+from dataclasses import replace
+from importlib import import_module
+
+import pytest
+
+from sample_history import build_history
+from tools import promise_check
+from tools.promise_check.catalog import SAFETY_CHECKS, TIMING_CHECKS
+from tools.promise_check.report import ExitStatus, check_history
+
+
+@pytest.fixture(scope="module")
+def history():
+    return build_history()
+
+
+@pytest.mark.parametrize("check", SAFETY_CHECKS)
+def test_safety_check_detects_only_its_mutation(history, check):
+    assert list(check(history)) == []
+    assert list(check(SAFETY_CHECKS[check](history))) != []
+
+
+@pytest.mark.parametrize("measure", TIMING_CHECKS)
+def test_timing_check_detects_only_its_mutation(history, measure):
+    result = measure(history)
+    assert result.is_within_limit() and result.sample_count > 0
+    assert not measure(TIMING_CHECKS[measure](history)).is_within_limit()
+
+
+def test_catalog_has_every_check():
+    modules = [import_module(f"{promise_check.__name__}.{module.name}")
+               for module in pkgutil.iter_modules(promise_check.__path__)
+               if module.name.endswith("_checks")]
+    checks = {function for module in modules
+              for name, function in inspect.getmembers(module, inspect.isfunction)
+              if name.startswith(("check_", "measure_"))
+              and list(inspect.signature(function).parameters) == ["history"]}
+    assert checks == {*SAFETY_CHECKS, *TIMING_CHECKS}
+
+
+@pytest.mark.parametrize("is_safety_only", [False, True])
+def test_violation_fails_the_run(history, is_safety_only):
+    assert check_history(history, is_safety_only) == ExitStatus.PASSED
+    mutated = replace(history, deliveries=history.deliveries * 2)
+    assert check_history(mutated, is_safety_only) == ExitStatus.SAFETY_VIOLATED
+
+
+def test_unexercised_check_invalidates_only_a_run_with_timing_checks(history):
+    without_preemption = replace(history, deliveries=[
+        delivery for delivery in history.deliveries
+        if delivery.sender != "supervisor" or delivery.time < 102])
+    assert check_history(without_preemption, is_safety_only=True) == ExitStatus.PASSED
+    assert check_history(without_preemption, is_safety_only=False) == ExitStatus.INVALID_RUN
