@@ -9,9 +9,11 @@
 namespace mpdgram {
 
 inline constexpr std::size_t kMaxPeerNameSize = 64;
+inline constexpr std::string_view kPeerNameSymbols = "._-+:@";
 
-/// Returns true if `text` has 1 to kMaxPeerNameSize ASCII letters, digits and "._-:@", as the name
-/// of a robot or an operator must. Such a name is safe in logs, labels and terminals.
+/// Returns true if `text` can name a robot or an operator: it has 1 to kMaxPeerNameSize bytes, and
+/// is an ASCII e-mail address or consists of ASCII letters, digits and kPeerNameSymbols. Such a
+/// name has no white space, control character, double quote, comma, slash or backslash.
 [[nodiscard]] bool is_peer_name(std::string_view text);
 
 /// Returns the name of a robot, "operator/NAME" or "supervisor/NAME", for logs and the status. It

@@ -1,5 +1,7 @@
 #include "daemon/config/peer_file.h"
 
+#include <map>
+
 #include "base/error.h"
 #include "daemon/config/peer_reloader.h"
 #include "daemon/support.h"
@@ -15,6 +17,16 @@ TEST_F(PeerFileTest, AcceptsByteOrderMarkCrlfTabsAndComments) {
   const std::string key = make_public_key();
   const auto path = write_file("robots", "\xEF\xBB\xBF# fleet\r\n\r\n r-1\t " + key + " # new\r\n");
   EXPECT_THAT(load_peers(path, {}).value(), ElementsAre(Peer{"r-1", *parse_public_key(key)}));
+}
+
+TEST_F(PeerFileTest, AcceptsEmailAddresses) {
+  for (const char* name : {"bob+night@example.com", "o'brien@example.ie", "a=b%c{}@example.com"}) {
+    EXPECT_EQ(load_peers(write_file("robots", make_line(name)), {}).value().at(0).name, name);
+  }
+  for (const char* name :
+       {"../a@example.com", "\"a\"@example.com", "a,b@example.com", "a@b=", "a="}) {
+    EXPECT_FALSE(is_peer_name(name)) << name;
+  }
 }
 
 TEST_F(PeerFileTest, SeparatesRobotAndOperatorWithOneName) {
@@ -72,7 +84,8 @@ class PeerReloaderTest : public FileTest {
     return peers ? std::optional{peers->size()} : std::nullopt;
   }
 
-  std::filesystem::path path = write_file("robots", make_line("a"));
+  std::string first_line = make_line("a");
+  std::filesystem::path path = write_file("robots", first_line);
   PeerReloader reloader{path, {}, load_peers(path, {}).value(), limit_peer_count};
 };
 
@@ -155,7 +168,7 @@ TEST_F(PeerReloaderTest, RetriesAfterTransientFailure) {
   Result<void> result = make_error("too many open files");
   PeerReloader limited{
       path, {}, load_peers(path, {}).value(), [&](const auto& /*peers*/) { return result; }};
-  write_file("robots", make_line("b"));
+  write_file("robots", first_line + make_line("b"));
   ASSERT_FALSE(limited.poll_peers(true));
   result = {};
   EXPECT_TRUE(limited.poll_peers(false));
@@ -178,9 +191,129 @@ TEST_F(PeerReloaderTest, KeepsPeersIfFileIsMissing) {
 }
 
 TEST_F(PeerReloaderTest, KeepsPeersIfValidatorFails) {
-  write_file("robots", make_line("a") + make_line("b") + make_line("c"));
+  write_file("robots", first_line + make_line("b") + make_line("c"));
   EXPECT_EQ(poll_peer_count(true), std::nullopt);
-  EXPECT_EQ(reloader.get_error(), "too many peers");
+  EXPECT_EQ(reloader.get_error(), "no key is added: too many peers");
+}
+
+TEST_F(PeerReloaderTest, RemovesPeersIfValidatorFails) {
+  write_file("robots", make_line("b") + make_line("c") + make_line("d"));
+  EXPECT_EQ(poll_peer_count(true), 0);
+}
+
+/// The gateway starts with the robots a to l and the operators x and y.
+class InvalidPeerFileTest : public FileTest {
+ protected:
+  InvalidPeerFileTest() {
+    for (const char name : std::string_view{"abcdefghijklxy"}) {
+      lines[name] = make_line({name});
+    }
+    const auto robots_path = write_file("robots", join_lines(kRobots));
+    const auto operators_path = write_file("operators", join_lines("xy"));
+    peers = load_peers(robots_path, operators_path).value();
+    reloader.emplace(robots_path, operators_path, peers,
+                     [](const auto& /*peers*/) { return Result<void>{}; });
+  }
+
+  std::string join_lines(std::string_view names) {
+    std::string text;
+    for (const char name : names) {
+      text += lines.at(name);
+    }
+    return text;
+  }
+
+  std::string get_key(char name) { return lines.at(name).substr(2, lines.at(name).size() - 3); }
+
+  /// Writes the file, and returns the concatenated names of the peers that are then in use.
+  std::string reload_file(const std::string& file_name, const std::string& text) {
+    write_file(file_name, text);
+    for (int poll_index = 0; poll_index < 2; ++poll_index) {
+      peers = reloader->poll_peers(false).value_or(peers);
+    }
+    std::string names;
+    for (const Peer& peer : peers) {
+      names += peer.name;
+    }
+    return names;
+  }
+
+  static constexpr std::string_view kRobots = "abcdefghijkl";
+  std::map<char, std::string> lines;
+  std::vector<Peer> peers;
+  std::optional<PeerReloader> reloader;
+};
+
+TEST_F(InvalidPeerFileTest, RemovalAppliesBesideInvalidLineAtAnyPosition) {
+  const std::string key = make_public_key();
+  const std::string kept = lines['x'];
+  const std::vector<std::string> texts{"z " + key + "?\n" + kept,
+                                       kept + "z " + key + "?\n",
+                                       kept + "z " + key + "?",
+                                       kept + "z/z " + key,
+                                       kept + "z \n",
+                                       kept + "z " + key.substr(0, 43) + "\n",
+                                       kept + "z " + key + " admin",
+                                       kept + kept,
+                                       kept + "z " + get_key('a') + "\n",
+                                       "x \n"};
+  for (const std::string& text : texts) {
+    ASSERT_EQ(reload_file("operators", join_lines("xy")), "abcdefghijklxy");
+    ASSERT_THAT(reloader->get_error(), IsEmpty());
+    EXPECT_EQ(reload_file("operators", text), "abcdefghijklx") << text;
+    EXPECT_THAT(reloader->get_error(), HasSubstr("operators:"));
+  }
+  EXPECT_EQ(reload_file("operators", "z " + key + "?\n"), kRobots);
+}
+
+TEST_F(InvalidPeerFileTest, LargeRemovalAndAdditionApplyBesideMistypedKey) {
+  EXPECT_EQ(reload_file("robots", lines['a'] + make_line("m") + "n ?" + make_public_key() + "\n"),
+            "amxy");
+}
+
+TEST_F(InvalidPeerFileTest, InvalidLineKeepsItsPreviousEntry) {
+  const std::vector<Peer> expected_peers = peers;
+  for (const std::string& line :
+       {"x ?" + get_key('x').substr(1), "x/ " + get_key('x'), "x," + get_key('x') + ",",
+        "x " + get_key('x') + " admin", std::string{"x"}, "x " + get_key('y')}) {
+    reload_file("operators", line + "\n" + lines['y']);
+    EXPECT_EQ(peers, expected_peers) << line;
+    EXPECT_THAT(reloader->get_error(),
+                testing::ContainsRegex("operators:1: .*; the previous entry of x stays$"));
+  }
+  EXPECT_EQ(reload_file("operators", lines['y']), "abcdefghijkly");
+  EXPECT_THAT(reloader->get_error(), IsEmpty());
+}
+
+TEST_F(InvalidPeerFileTest, NewLineDoesNotDisplaceUnchangedLine) {
+  const std::vector<Peer> expected_peers = peers;
+  reload_file("robots", make_line("a") + "m " + get_key('x') + "\n" + join_lines(kRobots));
+  EXPECT_EQ(peers, expected_peers);
+}
+
+TEST_F(InvalidPeerFileTest, FileThatEndsWithinAnyLineRevokesNobody) {
+  const std::string text = join_lines("lkjihgfedcba");
+  for (std::size_t size = 1; size < text.size() - lines['a'].size(); ++size) {
+    if (text[size] != '\n' && text[size - 1] != '\n') {
+      ASSERT_EQ(reload_file("robots", text.substr(0, size)), "abcdefghijklxy") << size;
+      ASSERT_THAT(reloader->get_error(), HasSubstr("may be truncated"));
+    }
+  }
+  EXPECT_EQ(reload_file("operators", "x " + get_key('x') + " superv"), "abcdefghijklxy");
+}
+
+TEST_F(InvalidPeerFileTest, ErrorMessageOfGeneratorRevokesNobody) {
+  EXPECT_EQ(reload_file("robots", join_lines("abcdef") + "ERROR: connection lost\n"),
+            "abcdefghijklxy");
+  EXPECT_EQ(reload_file("operators", "<h1>502 Bad Gateway</h1>\n"), "abcdefghijklxy");
+}
+
+TEST_F(InvalidPeerFileTest, UnusableRobotsFileBlocksNoRemovalOfOperator) {
+  write_file("robots", "");
+  EXPECT_EQ(reload_file("operators", lines['x']), "abcdefghijklx");
+  write_file("robots", std::string(1, '\0'));
+  EXPECT_EQ(reload_file("operators", ""), kRobots);
+  EXPECT_THAT(reloader->get_error(), HasSubstr("NUL bytes"));
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from daemons import parse_record, send_until_received, wait_for_record
+from daemons import Fleet, parse_record, send_until_received, wait_for_record
 from takeover import Takeover, send_command
 
 
@@ -104,6 +104,19 @@ def test_revoked_operator_loses_lease(fleet, link, start_operator):
     wait_for_lease(link, "alice", "resilient", 64)
     fleet.operators_path.write_text("")
     wait_for_lease(link, None, "economy", 1)
+
+
+def test_invalid_line_blocks_neither_revocation_nor_new_operator(fleet: Fleet,
+                                                                 takeover: Takeover) -> None:
+    takeover.start_operator("alice")
+    wait_for_lease(takeover.link, "alice", "resilient", 64)
+    name = "o'brien+night@example.com"
+    takeover.keys[name] = fleet.create_key(name)
+    fleet.operators_path.write_text(f"{name} {takeover.keys[name].public_key}\nbob mistyped\n")
+    wait_for_lease(takeover.link, None, "economy", 1)
+    takeover.link.gateway.wait_for_log("the previous entry of bob stays")
+    send_command(takeover.start_operator(name), takeover.link, b"drive")
+    wait_for_lease(takeover.link, name, "resilient", 64)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])

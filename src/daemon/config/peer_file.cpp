@@ -1,13 +1,14 @@
 #include "daemon/config/peer_file.h"
 
 #include <algorithm>
-#include <map>
 
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 
 #include "base/error.h"
 #include "base/quote.h"
+#include "core/crypto/key_text.h"
+#include "daemon/config/peer_update.h"
 #include "runtime/io/text_file.h"
 
 namespace mpdgram::daemon {
@@ -16,9 +17,16 @@ namespace {
 constexpr std::string_view kSupervisorField = "supervisor";
 constexpr std::string_view kSeparators = " \t";
 
-Result<Peer> parse_peer(std::string_view line, PeerFileKind kind) {
+}  // namespace
+
+std::vector<std::string> split_peer_fields(std::string_view line) {
   std::vector<std::string> fields;
   boost::split(fields, line, boost::is_any_of(kSeparators), boost::token_compress_on);
+  return fields;
+}
+
+Result<Peer> parse_peer_line(std::string_view line, PeerFileKind kind) {
+  const std::vector<std::string> fields = split_peer_fields(line);
   PeerRole role = PeerRole::robot;
   if (kind == PeerFileKind::operators) {
     if (fields.size() != 2 && (fields.size() != 3 || fields.back() != kSupervisorField)) {
@@ -35,53 +43,25 @@ Result<Peer> parse_peer(std::string_view line, PeerFileKind kind) {
   });
 }
 
-class PeerListBuilder {
- public:
-  Result<void> add_file(const PeerFile& file, PeerFileKind kind) {
-    const auto& [path, text] = file;
-    if (!text) {
-      return tl::unexpected{text.error()};
-    }
-    for (const TextLine& line : split_content_lines(*text)) {
-      const std::string location = fmt::format("{}:{}", path.string(), line.number);
-      if (const auto added = add_line(line.text, location, kind); !added) {
-        return make_error("{}: {}", location, added.error().message);
-      }
-    }
-    return {};
+bool is_incomplete_peer_line(std::string_view line, PeerFileKind kind) {
+  const std::vector<std::string> fields = split_peer_fields(line);
+  if (!is_peer_name(fields[0])) {
+    return fields.size() == 1;  // The start of an e-mail address need not be a name.
   }
-
-  std::vector<Peer> take_peers() { return std::move(peers_); }
-
- private:
-  Result<void> add_line(std::string_view line, const std::string& location, PeerFileKind kind) {
-    const auto peer = parse_peer(line, kind);
-    if (!peer) {
-      return tl::unexpected{peer.error()};
-    }
-    const std::string& name = peer->name;
-    if (const auto [first, is_new] = name_locations_.emplace(std::pair{kind, name}, location);
-        !is_new) {
-      return make_error("the name {} is already listed at {}", name, first->second);
-    }
-    if (const auto [first, is_new] = key_locations_.emplace(peer->public_key, location); !is_new) {
-      return make_error("the key of {} is already listed at {}", name, first->second);
-    }
-    peers_.push_back(*peer);
-    return {};
+  if (fields.size() == 3) {
+    return kind == PeerFileKind::operators && parse_public_key(fields[1]) &&
+           fields[2] != kSupervisorField && kSupervisorField.starts_with(fields[2]);
   }
-
-  std::vector<Peer> peers_;
-  std::map<std::pair<PeerFileKind, std::string>, std::string> name_locations_;
-  std::map<PublicKey, std::string> key_locations_;
-};
-
-}  // namespace
+  return fields.size() == 1 || (fields.size() == 2 && fields[1].size() < crypto::kKeyTextSize &&
+                                fields[1].find_first_not_of(kBase64Digits) == std::string::npos);
+}
 
 Result<std::string> parse_peer_name(std::string_view text) {
   if (!is_peer_name(text)) {
-    return make_error("the name {} must have 1 to {} ASCII letters, digits or any of \"._-:@\"",
-                      quote_text(text.substr(0, 2 * kMaxPeerNameSize)), kMaxPeerNameSize);
+    return make_error(
+        "the name {} must have 1 to {} ASCII letters, digits or any of \"{}\", or be an e-mail "
+        "address of that length",
+        quote_text(text.substr(0, 2 * kMaxPeerNameSize)), kMaxPeerNameSize, kPeerNameSymbols);
   }
   return std::string{text};
 }
@@ -105,16 +85,17 @@ std::string format_peers(const std::vector<Peer>& peers, PeerFileKind kind) {
   return text;
 }
 
-Result<std::vector<Peer>> parse_peers(const PeerFile& robots, const PeerFile& operators) {
-  PeerListBuilder builder;
-  return builder.add_file(robots, PeerFileKind::robots)
-      .and_then([&] { return builder.add_file(operators, PeerFileKind::operators); })
-      .map([&] { return builder.take_peers(); });
-}
-
 Result<std::vector<Peer>> load_peers(const std::filesystem::path& robots_path,
                                      const std::filesystem::path& operators_path) {
-  return parse_peers(read_peer_file(robots_path), read_peer_file(operators_path));
+  const PeerFile robots = read_peer_file(robots_path);
+  const PeerFile operators = read_peer_file(operators_path);
+  return check_all(robots.text, operators.text).and_then([&]() -> Result<std::vector<Peer>> {
+    PeerUpdate update = update_peers({}, robots, operators);
+    if (!update.errors.empty()) {
+      return make_error("{}", update.errors.front());
+    }
+    return std::move(update.peers);
+  });
 }
 
 std::size_t count_robots(const std::vector<Peer>& peers) {

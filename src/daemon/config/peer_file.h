@@ -14,6 +14,8 @@
 namespace mpdgram::daemon {
 
 inline constexpr std::size_t kMaxPeerFileSize = 16 << 20;
+inline constexpr std::string_view kBase64Digits =
+    "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
 
 enum class PeerFileKind : std::uint8_t { robots, operators };
 
@@ -30,11 +32,14 @@ struct PeerFile {
 
 [[nodiscard]] Result<std::string> parse_peer_name(std::string_view text);
 
-/// Returns the peers of both files, which have one "NAME PUBLIC_KEY" per line. An operator's line
-/// may end with "supervisor". A name repeated in one file, or a key repeated anywhere, is an error.
-[[nodiscard]] Result<std::vector<Peer>> parse_peers(const PeerFile& robots,
-                                                    const PeerFile& operators);
-/// Calls read_peer_file and parse_peers.
+/// These take a line from split_content_lines, which is "NAME PUBLIC_KEY". An operator's line may
+/// end with "supervisor".
+[[nodiscard]] std::vector<std::string> split_peer_fields(std::string_view line);
+[[nodiscard]] Result<Peer> parse_peer_line(std::string_view line, PeerFileKind kind);
+/// Returns true if `line` is invalid, and may be the start of a valid line.
+[[nodiscard]] bool is_incomplete_peer_line(std::string_view line, PeerFileKind kind);
+
+/// Returns the peers of both files, or the first error of update_peers.
 [[nodiscard]] Result<std::vector<Peer>> load_peers(const std::filesystem::path& robots_path,
                                                    const std::filesystem::path& operators_path);
 

@@ -1,12 +1,43 @@
 #include "daemon/config/peer_reloader.h"
 
+#include <set>
+#include <span>
 #include <utility>
+
+#include <fmt/ranges.h>
 
 #include "base/error.h"
 #include "daemon/common/logging.h"
-#include "daemon/config/peer_file.h"
+#include "daemon/config/peer_update.h"
 
 namespace mpdgram::daemon {
+namespace {
+
+/// Bounds the size of a log message and of the status.
+constexpr std::size_t kMaxReportedErrorCount = 5;
+
+const std::string& get_text_or_error(const PeerFile& file) {
+  return file.text ? *file.text : file.text.error().message;
+}
+
+void remove_new_keys(std::vector<Peer>& peers, const std::vector<Peer>& previous_peers) {
+  std::set<PublicKey> previous_keys;
+  for (const Peer& peer : previous_peers) {
+    previous_keys.insert(peer.public_key);
+  }
+  std::erase_if(peers, [&](const Peer& peer) { return !previous_keys.contains(peer.public_key); });
+}
+
+std::string summarize_errors(std::span<const std::string> errors) {
+  const std::size_t count = std::min(errors.size(), kMaxReportedErrorCount);
+  std::string text = fmt::format("{}", fmt::join(errors.first(count), "; "));
+  if (errors.size() > count) {
+    text += fmt::format("; and {} more invalid lines", errors.size() - count);
+  }
+  return text;
+}
+
+}  // namespace
 
 PeerReloader::PeerReloader(std::filesystem::path robots_path, std::filesystem::path operators_path,
                            std::vector<Peer> peers, Validator validate_peers)
@@ -18,27 +49,28 @@ PeerReloader::PeerReloader(std::filesystem::path robots_path, std::filesystem::p
 std::optional<std::vector<Peer>> PeerReloader::poll_peers(bool is_requested) {
   const PeerFile& robots = robots_watcher_.poll_file(peers_, is_requested);
   const PeerFile& operators = operators_watcher_.poll_file(peers_, is_requested);
-  if (!is_requested && loaded_texts_ && robots.text == loaded_texts_->first &&
-      operators.text == loaded_texts_->second) {
+  if (!is_requested && loaded_texts_ && get_text_or_error(robots) == loaded_texts_->first &&
+      get_text_or_error(operators) == loaded_texts_->second) {
     return std::nullopt;
   }
-  const auto peers = parse_peers(robots, operators);
-  auto result = peers.and_then(validate_peers_);
-  if (!is_requested && robots.text && robots.text->empty() && count_robots(peers_) > 0) {
-    result = make_error("{}: the file is empty; send SIGHUP to revoke every robot",
-                        robots.path.string());
-  }
-  const std::string previous_error = std::exchange(error_, result ? "" : result.error().message);
-  if (!result) {
-    if (is_requested || error_ != previous_error) {
-      log_message(LogLevel::error, "reload failed, so the previous keys apply: {}", error_);
-    }
+  loaded_texts_ = {get_text_or_error(robots), get_text_or_error(operators)};
+  const bool is_emptied =
+      !is_requested && robots.text && robots.text->empty() && count_robots(peers_) > 0;
+  const PeerFile rejected_robots{
+      robots.path, make_error("{}: the file is empty (send SIGHUP to revoke every robot)",
+                              robots.path.string())};
+  PeerUpdate update = update_peers(peers_, is_emptied ? rejected_robots : robots, operators);
+  if (const auto valid = validate_peers_(update.peers); !valid) {
+    remove_new_keys(update.peers, peers_);
+    update.errors.insert(update.errors.begin(), "no key is added: " + valid.error().message);
     loaded_texts_.reset();
-    return std::nullopt;
   }
-  loaded_texts_ = {*robots.text, *operators.text};
-  const bool has_changed = std::exchange(peers_, *peers) != *peers;
-  if (has_changed || is_requested) {
+  const std::string previous_error = std::exchange(error_, summarize_errors(update.errors));
+  if (!error_.empty() && (is_requested || error_ != previous_error)) {
+    log_message(LogLevel::error, "reload failed: {}", error_);
+  }
+  const bool has_changed = std::exchange(peers_, update.peers) != update.peers;
+  if (has_changed || (is_requested && error_.empty())) {
     log_message(LogLevel::info, "reloaded the keys of {} robots and {} operators",
                 count_robots(peers_), peers_.size() - count_robots(peers_));
   }

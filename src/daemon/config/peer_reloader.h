@@ -18,15 +18,15 @@ class PeerReloader {
  public:
   using Validator = std::function<Result<void>(const std::vector<Peer>&)>;
 
-  /// `peers` is the list in use. A list that `validate_peers` rejects is a failed reload.
+  /// `peers` is the list in use. Of a list that `validate_peers` rejects, no new key applies.
   PeerReloader(std::filesystem::path robots_path, std::filesystem::path operators_path,
                std::vector<Peer> peers, Validator validate_peers);
 
-  /// Returns the new list if the files are valid and their content has changed.
-  /// Each call retries a failed reload. Unless `is_requested`, a robots file of 0 bytes, which a
+  /// Returns the result of update_peers if it differs from the list in use. Each call retries a
+  /// rejected list. Unless `is_requested`, a robots file of 0 bytes, which a
   /// shell redirection leaves until its command prints, is an error.
   [[nodiscard]] std::optional<std::vector<Peer>> poll_peers(bool is_requested);
-  /// Returns why the latest reload failed, or an empty string.
+  /// Returns what the latest reload could not apply, or an empty string.
   [[nodiscard]] std::string get_error() const;
 
  private:
@@ -34,7 +34,7 @@ class PeerReloader {
   PeerFileWatcher operators_watcher_;
   std::vector<Peer> peers_;
   Validator validate_peers_;
-  std::optional<std::pair<std::string, std::string>> loaded_texts_;  ///< Empty after an error.
+  std::optional<std::pair<std::string, std::string>> loaded_texts_;  ///< Empty if rejected.
   std::string error_;
 };
 

@@ -206,8 +206,7 @@ void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
             "disk: the log is {} s behind, which delays outcomes", totals.log_delay / 1s);
   report_if(!report.file_errors.saved_ports.empty(), "disk: cannot save the channel ports: {}",
             report.file_errors.saved_ports);
-  report_if(!report.file_errors.reload.empty(), "reload failed, so the previous keys apply: {}",
-            report.file_errors.reload);
+  report_if(!report.file_errors.reload.empty(), "reload failed: {}", report.file_errors.reload);
   const std::size_t conflict_count = build_membership_report(report).conflict_count;
   report_if(conflict_count > 0,
             "{} peers have another gateway list with the same version; increase the version",
