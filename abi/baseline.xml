@@ -56,6 +56,7 @@
     <elf-symbol name='mpdgram_process_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_receive_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_robot_get_send_rate_sized_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_robot_report_path_queue_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_robot_send_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_robot_send_batch_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_robot_set_path_available_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -102,6 +103,7 @@
     <elf-symbol name='value_of_MPDGRAM_EVENT_OUTCOME' size='133' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_PATH_TABLE' size='135' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_REACHABILITY' size='131' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_EVENT_READ_CHANNELS' size='138' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_REJECTED' size='130' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_RESET' size='129' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_WRITABLE' size='134' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -272,7 +274,7 @@
         <var-decl name='allows_absent_daemon' type-id='c894953d' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_connection_statistics' size-in-bits='832' is-struct='yes' visibility='default' id='5022635a'>
+    <class-decl name='mpdgram_connection_statistics' size-in-bits='896' is-struct='yes' visibility='default' id='5022635a'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='peer' type-id='a464a5df' visibility='default'/>
       </data-member>
@@ -315,6 +317,9 @@
       <data-member access='public' layout-offset-in-bits='768'>
         <var-decl name='peer_version' type-id='80f4b756' visibility='default'/>
       </data-member>
+      <data-member access='public' layout-offset-in-bits='832'>
+        <var-decl name='has_conflicting_gateway_list' type-id='c894953d' visibility='default'/>
+      </data-member>
     </class-decl>
     <class-decl name='mpdgram_datagram' size-in-bits='576' is-struct='yes' visibility='default' id='61b2c78b'>
       <data-member access='public' layout-offset-in-bits='0'>
@@ -351,7 +356,7 @@
         <var-decl name='ends_batch' type-id='c894953d' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_datagram_counters' size-in-bits='576' is-struct='yes' visibility='default' id='3a1e3ce9'>
+    <class-decl name='mpdgram_datagram_counters' size-in-bits='640' is-struct='yes' visibility='default' id='3a1e3ce9'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='sent' type-id='9c313c2d' visibility='default'/>
       </data-member>
@@ -379,8 +384,11 @@
       <data-member access='public' layout-offset-in-bits='512'>
         <var-decl name='drop_reason_count' type-id='b59d7dce' visibility='default'/>
       </data-member>
+      <data-member access='public' layout-offset-in-bits='576'>
+        <var-decl name='forwarded' type-id='9c313c2d' visibility='default'/>
+      </data-member>
     </class-decl>
-    <class-decl name='mpdgram_event' size-in-bits='768' is-struct='yes' visibility='default' id='b28eb118'>
+    <class-decl name='mpdgram_event' size-in-bits='960' is-struct='yes' visibility='default' id='b28eb118'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
       </data-member>
@@ -425,6 +433,15 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='704'>
         <var-decl name='first_token' type-id='9c313c2d' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='768'>
+        <var-decl name='is_planned_move' type-id='c894953d' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='832'>
+        <var-decl name='channels' type-id='9f7200cf' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='896'>
+        <var-decl name='is_forwarded' type-id='c894953d' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_gateway_address' size-in-bits='320' is-struct='yes' visibility='default' id='ba0581d1'>
@@ -502,7 +519,7 @@
         <var-decl name='revoked_key_count' type-id='b59d7dce' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_path_config' size-in-bits='448' is-struct='yes' visibility='default' id='f5941b56'>
+    <class-decl name='mpdgram_path_config' size-in-bits='512' is-struct='yes' visibility='default' id='f5941b56'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
       </data-member>
@@ -526,6 +543,9 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='384'>
         <var-decl name='via_count' type-id='b59d7dce' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='448'>
+        <var-decl name='reads_socket_queue' type-id='c894953d' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_path_statistics' size-in-bits='1152' is-struct='yes' visibility='default' id='ca6a8003'>
@@ -959,6 +979,7 @@
     <pointer-type-def type-id='d98337ab' size-in-bits='64' id='d2f87eb7'/>
     <pointer-type-def type-id='a0fe8b80' size-in-bits='64' id='27443dba'/>
     <pointer-type-def type-id='8b0e7092' size-in-bits='64' id='dac647dc'/>
+    <pointer-type-def type-id='8b0e7093' size-in-bits='64' id='dac647dd'/>
     <pointer-type-def type-id='b3eeeb7e' size-in-bits='64' id='84bad4f8'/>
     <pointer-type-def type-id='edc4249f' size-in-bits='64' id='cee7d48b'/>
     <pointer-type-def type-id='d2b9721b' size-in-bits='64' id='5c2d84af'/>
@@ -1033,10 +1054,11 @@
     <var-decl name='mpdgram_process_MPDGRAM_2' type-id='d2f87eb7' mangled-name='mpdgram_process_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_process_MPDGRAM_2'/>
     <var-decl name='mpdgram_receive_MPDGRAM_2' type-id='901b257b' mangled-name='mpdgram_receive_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_receive_MPDGRAM_2'/>
     <var-decl name='mpdgram_robot_get_send_rate_sized_MPDGRAM_2' type-id='35af0626' mangled-name='mpdgram_robot_get_send_rate_sized_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_get_send_rate_sized_MPDGRAM_2'/>
+    <var-decl name='mpdgram_robot_report_path_queue_MPDGRAM_2' type-id='dac647dc' mangled-name='mpdgram_robot_report_path_queue_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_report_path_queue_MPDGRAM_2'/>
     <var-decl name='mpdgram_robot_send_MPDGRAM_2' type-id='d2d408c3' mangled-name='mpdgram_robot_send_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_send_MPDGRAM_2'/>
     <var-decl name='mpdgram_robot_send_batch_MPDGRAM_2' type-id='cee7d48b' mangled-name='mpdgram_robot_send_batch_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_send_batch_MPDGRAM_2'/>
     <var-decl name='mpdgram_robot_set_path_available_MPDGRAM_2' type-id='27443dba' mangled-name='mpdgram_robot_set_path_available_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_set_path_available_MPDGRAM_2'/>
-    <var-decl name='mpdgram_robot_set_path_priority_MPDGRAM_2' type-id='dac647dc' mangled-name='mpdgram_robot_set_path_priority_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_set_path_priority_MPDGRAM_2'/>
+    <var-decl name='mpdgram_robot_set_path_priority_MPDGRAM_2' type-id='dac647dd' mangled-name='mpdgram_robot_set_path_priority_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_set_path_priority_MPDGRAM_2'/>
     <var-decl name='mpdgram_robot_set_profile_MPDGRAM_2' type-id='792ccbed' mangled-name='mpdgram_robot_set_profile_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_set_profile_MPDGRAM_2'/>
     <var-decl name='mpdgram_robot_set_weight_MPDGRAM_2' type-id='792ccbed' mangled-name='mpdgram_robot_set_weight_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_set_weight_MPDGRAM_2'/>
     <var-decl name='mpdgram_save_private_key_MPDGRAM_2' type-id='abd72aaf' mangled-name='mpdgram_save_private_key_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_save_private_key_MPDGRAM_2'/>
@@ -1079,6 +1101,7 @@
     <var-decl name='value_of_MPDGRAM_EVENT_OUTCOME' type-id='b584821e' mangled-name='value_of_MPDGRAM_EVENT_OUTCOME' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_OUTCOME'/>
     <var-decl name='value_of_MPDGRAM_EVENT_PATH_TABLE' type-id='717f99e4' mangled-name='value_of_MPDGRAM_EVENT_PATH_TABLE' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_PATH_TABLE'/>
     <var-decl name='value_of_MPDGRAM_EVENT_REACHABILITY' type-id='718a2740' mangled-name='value_of_MPDGRAM_EVENT_REACHABILITY' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_REACHABILITY'/>
+    <var-decl name='value_of_MPDGRAM_EVENT_READ_CHANNELS' type-id='b57338fd' mangled-name='value_of_MPDGRAM_EVENT_READ_CHANNELS' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_READ_CHANNELS'/>
     <var-decl name='value_of_MPDGRAM_EVENT_REJECTED' type-id='7587eef5' mangled-name='value_of_MPDGRAM_EVENT_REJECTED' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_REJECTED'/>
     <var-decl name='value_of_MPDGRAM_EVENT_RESET' type-id='1f1e62ff' mangled-name='value_of_MPDGRAM_EVENT_RESET' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_RESET'/>
     <var-decl name='value_of_MPDGRAM_EVENT_WRITABLE' type-id='b57dc659' mangled-name='value_of_MPDGRAM_EVENT_WRITABLE' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_WRITABLE'/>
@@ -1269,6 +1292,12 @@
       <return type-id='1ff8fdff'/>
     </function-type>
     <function-type size-in-bits='64' id='8b0e7092'>
+      <parameter type-id='2d0147d9'/>
+      <parameter type-id='80f4b756'/>
+      <parameter type-id='b59d7dce'/>
+      <return type-id='1ff8fdff'/>
+    </function-type>
+    <function-type size-in-bits='64' id='8b0e7093'>
       <parameter type-id='2d0147d9'/>
       <parameter type-id='80f4b756'/>
       <parameter type-id='8f92235e'/>

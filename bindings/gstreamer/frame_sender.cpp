@@ -180,7 +180,7 @@ void FrameSender::handle_event(Epoch epoch, const EventDetail& event) {
 void FrameSender::handle_outcome(const FrameIdentity& frame, const OutcomeReport& report) {
   if (report.outcome == Outcome::refused) {
     handle_refusal(frame, report.refusal_reason);
-  } else if (report.outcome == Outcome::delivered && frame.is_keyframe) {
+  } else if ((report.outcome == Outcome::delivered || report.is_forwarded) && frame.is_keyframe) {
     stall_detector_.handle_delivered_keyframe();
     keyframes_.reset_backoff();
   }

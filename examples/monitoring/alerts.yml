@@ -182,7 +182,7 @@ groups:
         annotations:
           summary: More than 1% of the robots' datagrams are lost or late.
 
-      # An unknown outcome is no miss: a robot cannot confirm a delivery into a container.
+      # An unknown outcome is no miss: its cause may be the application or the disk of one robot.
       - record: instance:mpdgram_commands_refused:rate
         expr: >
           sum without (reason) (rate(mpdgram_commands_refused_total{reason!="not_connected"}[1m]))

@@ -74,6 +74,9 @@ struct OutcomeReport {
   SequenceNumber first_sequence = 0;                      ///< Unless `outcome` is refused.
   RefusalReason refusal_reason = RefusalReason::expired;  ///< If `outcome` is refused.
   SendToken first_token = 0;                              ///< See SendOptions::token.
+  /// If `outcome` is unknown: a daemon has sent the datagrams to a plain UDP socket before their
+  /// deadline, and has logged that durably. Such a socket cannot confirm that they were read.
+  bool is_forwarded = false;
   friend bool operator==(const OutcomeReport&, const OutcomeReport&) = default;
 };
 

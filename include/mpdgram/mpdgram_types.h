@@ -370,9 +370,11 @@ typedef struct mpdgram_event {
   bool is_planned_move;
   /// READ_CHANNELS: `count` channels, sorted. Valid as long as `path_table`.
   const uint8_t* channels;
+  /// OUTCOME if unknown. A daemon has sent the datagrams in time to a plain UDP socket.
+  bool is_forwarded;
 } mpdgram_event;
 #define MPDGRAM_EVENT_INIT \
-  { sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL, NULL, 0, false, NULL }
+  { sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL, NULL, 0, false, NULL, false }
 
 // Statistics, which the library allocates. mpdgram/statistics.h describes the members.
 
@@ -386,6 +388,7 @@ typedef struct mpdgram_datagram_counters {
   size_t refusal_reason_count;
   const uint64_t* dropped;  ///< Indexed by mpdgram_drop_reason.
   size_t drop_reason_count;
+  uint64_t forwarded;
 } mpdgram_datagram_counters;
 
 typedef struct mpdgram_path_statistics {

@@ -52,11 +52,12 @@ inline constexpr std::size_t kDropReasonCount = 13;
 struct DatagramCounters {
   std::uint64_t sent = 0;
   std::uint64_t acknowledged = 0;  ///< Sent with the outcome `delivered`.
-  std::uint64_t unknown = 0;       ///< Sent with the outcome `unknown`.
+  std::uint64_t unknown = 0;       ///< Sent with the outcome `unknown`, unless `forwarded`.
   std::uint64_t delivered = 0;     ///< Handed to the local application.
   std::uint64_t missed = 0;        ///< Reported to the local application in a Gap.
   std::array<std::uint64_t, kRefusalReasonCount> refused{};
   std::array<std::uint64_t, kDropReasonCount> dropped{};
+  std::uint64_t forwarded = 0;  ///< Sent with OutcomeReport::is_forwarded.
 };
 
 /// Byte counts include the IP and UDP headers.

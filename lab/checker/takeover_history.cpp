@@ -48,6 +48,7 @@ class TakeoverReader {
       auto& datagram = history_.senders[process_].at(report.first_token - 1 + index);
       ++datagram.outcome_count;
       datagram.outcome = report.outcome;
+      datagram.is_forwarded = report.is_forwarded;
       datagram.outcome_time = time;
       datagram.epoch = record.connection.epoch;
       datagram.sequence = report.first_sequence + index;

@@ -19,6 +19,7 @@ struct TakeoverHistory {
     std::uint32_t outcome_count = 0;
     Outcome outcome = Outcome::unknown;
     RefusalReason refusal_reason{};  ///< If `outcome` is refused.
+    bool is_forwarded = false;       ///< See OutcomeReport.
     bool is_received = false;
     bool starts_batch = true;
     bool ends_batch = true;

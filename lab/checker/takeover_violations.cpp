@@ -187,7 +187,7 @@ class TakeoverChecker {
       report(Violation::missing_outcome, datagram.offer_time, "{} got no outcome for {}",
              describe_process(sender), flow_name);
     }
-    if (datagram.outcome_count > 1 ||
+    if (datagram.outcome_count > 1 || (datagram.is_forwarded && !datagram.is_received) ||
         datagram.outcome == (datagram.is_received ? Outcome::refused : Outcome::delivered)) {
       report(Violation::outcome_contradiction, datagram.offer_time,
              "{} got {} outcomes for {}, the last one {}, and it was {}received",
@@ -208,7 +208,9 @@ class TakeoverChecker {
              log->second.count_between(datagram.sequence, datagram.sequence + 1) > 0;
     };
     const bool is_delivered = is_logged(RangeKind::delivered);
-    if ((datagram.is_received ? is_logged(RangeKind::gap) : is_delivered) ||
+    const bool is_forwarded = is_logged(RangeKind::forwarded);
+    if ((datagram.is_received ? is_logged(RangeKind::gap) : is_delivered || is_forwarded) ||
+        (datagram.is_forwarded && !is_forwarded) ||
         (datagram.outcome == Outcome::delivered && !is_delivered)) {
       report(Violation::outcome_contradiction, datagram.offer_time,
              "{} from {} was {}received and is {}, but the receiver's log disagrees",

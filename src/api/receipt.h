@@ -66,15 +66,22 @@ class Receipt {
   }
   /// States that an application may have got the datagram, so that it is not logged as a gap. This
   /// copy, and those later made from it, delay the release only until any copy is confirmed.
+  /// It does not undo mark_forwarded of another copy.
   void mark_unknown(Disposition disposition = Disposition::unknown) const {
     if (state_) {
-      state_->unconfirmed_disposition = disposition;
+      if (state_->unconfirmed_disposition != Disposition::forwarded) {
+        state_->unconfirmed_disposition = disposition;
+      }
       if (role_ == Role::reader) {
         set_role(Role::sent);
         state_->update_release(false);
       }
     }
   }
+  /// States that the datagram was sent in time to a plain UDP socket. Unless a copy is confirmed,
+  /// it is logged as `forwarded` when the last copy is destroyed. The release is as for
+  /// mark_unknown.
+  void mark_forwarded() const { mark_unknown(Disposition::forwarded); }
   /// States that no application wants the datagram, so that it does not count as missed. It does
   /// not undo mark_unknown of another copy.
   void mark_unread() const {

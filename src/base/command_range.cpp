@@ -10,9 +10,14 @@ namespace mpdgram {
 namespace {
 
 constexpr std::string_view kPendingSubject = "pending";
-constexpr std::string_view kDeliveredSubject = "delivered";
-constexpr std::string_view kGapSubject = "gap";
 constexpr std::string_view kRelayedSubject = "relayed";
+
+std::string_view get_settlement_subject(RangeKind kind) {
+  if (kind == RangeKind::forwarded) {
+    return "forwarded";
+  }
+  return kind == RangeKind::delivered ? "delivered" : "gap";
+}
 
 template <typename... Numbers>
 EventRecord encode_numbers(std::string_view subject, std::uint64_t count, Numbers... numbers) {
@@ -91,15 +96,15 @@ std::optional<PendingCommands> decode_pending_commands(const EventRecord& record
 }
 
 EventRecord encode_settled_commands(const SettledCommands& commands) {
-  return encode_numbers(commands.is_delivered ? kDeliveredSubject : kGapSubject, commands.count,
+  return encode_numbers(get_settlement_subject(commands.kind), commands.count,
                         commands.first_sequence);
 }
 
 std::optional<SettledCommands> decode_settled_commands(const EventRecord& record) {
-  const bool is_delivered = record.subject == kDeliveredSubject;
-  if (const auto numbers =
-          decode_numbers<1>(record, is_delivered ? kDeliveredSubject : kGapSubject)) {
-    return SettledCommands{is_delivered, numbers->front(), record.count};
+  for (const RangeKind kind : {RangeKind::delivered, RangeKind::forwarded, RangeKind::gap}) {
+    if (const auto numbers = decode_numbers<1>(record, get_settlement_subject(kind))) {
+      return SettledCommands{kind, numbers->front(), record.count};
+    }
   }
   return std::nullopt;
 }

@@ -31,9 +31,9 @@ struct PendingCommands {
   friend bool operator==(const PendingCommands&, const PendingCommands&) = default;
 };
 
-/// Commands that a robot's applications have got, or never will.
+/// Commands that a robot has delivered or forwarded, or never will.
 struct SettledCommands {
-  bool is_delivered = false;
+  RangeKind kind = RangeKind::gap;  ///< Or `delivered`, or `forwarded`.
   SequenceNumber first_sequence = 0;
   std::uint64_t count = 0;
 };

@@ -34,7 +34,9 @@ enum class RangeKind : std::uint8_t {
   sent,       ///< Outcome log: transmitted. The outcome is unknown unless `acknowledged` follows.
   acknowledged,  ///< Outcome log: the application was told `delivered`.
   refused,       ///< Outcome log: never transmitted.
+  forwarded,     ///< Delivery log: sent in time to a plain UDP socket. It may not have been read.
 };
+inline constexpr std::size_t kRangeKindCount = 6;
 
 /// A statement about `count` consecutive datagrams.
 struct RangeRecord {

@@ -32,10 +32,11 @@ struct Statistic {
 // A new member of one of the structs fails its assertion. Add a row if it is a std::uint64_t.
 
 void visit_datagram_statistics(auto visit, auto&... structs) {
-  static_assert(count_members<DatagramCounters>() == 7);
+  static_assert(count_members<DatagramCounters>() == 8);
   MPDGRAM_ROW(sent, counter, "Datagrams transmitted.");
   MPDGRAM_ROW(acknowledged, counter, "Sent datagrams with confirmed delivery.");
-  MPDGRAM_ROW(unknown, counter, "Sent datagrams without confirmed delivery.");
+  MPDGRAM_ROW(forwarded, counter, "Sent datagrams that the peer forwarded to a plain UDP socket.");
+  MPDGRAM_ROW(unknown, counter, "Sent datagrams without confirmed delivery or forwarding.");
   MPDGRAM_ROW(delivered, counter, "Datagrams received on time, and passed to an application.");
   MPDGRAM_ROW(missed, counter, "Incoming datagrams that were lost or late.");
 }

@@ -498,7 +498,7 @@ TEST_P(EgressTrackerTest, IcmpErrorOfOnePortWithholdsDeliveredForOtherPortsOfIts
   };
   EgressFlow failed_flow = make_flow("192.0.2.1:6001");
   trackers[1].handle_icmp_error(now, failed_flow);
-  EXPECT_EQ(send_datagram("192.0.2.1:6002"), Disposition::unobserved);
+  EXPECT_EQ(send_datagram("192.0.2.1:6002"), Disposition::forwarded);
   EXPECT_EQ(send_datagram("192.0.2.2:6002"), Disposition::delivered);
   now += kIcmpErrorValidity;
   EXPECT_EQ(send_datagram("192.0.2.1:6002"), Disposition::delivered);

@@ -603,7 +603,7 @@ TEST_P(DiversionTest, DivertedDatagramIsUnknownIfAnotherSocketIsReadDuringItsSen
   ASSERT_TRUE(application.receive(storage).empty());
   if (open_sock_diag_inspector()) {
     EXPECT_THAT(list_dispositions(),
-                ElementsAre(testing::AnyOf(Disposition::unknown, Disposition::unobserved)));
+                ElementsAre(testing::AnyOf(Disposition::unknown, Disposition::forwarded)));
     return;
   }
   expect_known_issue("A rule behind the loopback device diverts datagrams unnoticed",
@@ -651,7 +651,7 @@ TEST_F(UdpChannelTest, FrameOfEarlierSendConfirmsNothing) {
     ports.flush();
   }
   EXPECT_THAT(read_application(1), ElementsAre("a"));
-  EXPECT_THAT(list_dispositions(), Each(Disposition::unobserved));
+  EXPECT_THAT(list_dispositions(), Each(Disposition::forwarded));
 }
 
 TEST_F(UdpChannelTest, ReadDatagramIsDeliveredWhileRepliesFillChannelSocket) {

@@ -83,7 +83,8 @@ class Uplink(namedtuple("Uplink", "client robot gateway")):
             if receiver:
                 receiver.receive_payloads()
             counters = self.robot.get_status()["datagrams"]
-            return counters["sent"] == counters["acknowledged"] + counters["unknown"] and counters
+            outcome_count = counters["acknowledged"] + counters["forwarded"] + counters["unknown"]
+            return counters["sent"] == outcome_count and counters
 
         before = wait_until(get_final_counters, "the earlier datagrams have outcomes")
         for index in range(count):

@@ -124,7 +124,7 @@ def test_application_on_another_host_moves_replies_and_exits(fleet, network, tmp
                               prefix=host.prefix)
     reply_address = send_until_received(client, address, server, b"before")
     gateway.wait_for_status(lambda status: status["datagrams"]["delivered"], "a datagram counts")
-    outcome = "acknowledged" if is_trusted else "unknown"
+    outcome = "acknowledged" if is_trusted else "forwarded"
     status = robot.wait_for_status(lambda status: status["datagrams"][outcome], outcome)
     assert (status["datagrams"]["acknowledged"] > 0) == is_trusted
     if not is_trusted:

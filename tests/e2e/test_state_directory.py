@@ -42,6 +42,7 @@ def send_until_acknowledged(link):
 
 def test_logs_of_earlier_release_reconcile_as_they_did(fleet, release_files):
     expected_report = json.loads((release_files / "reconcile.json").read_text())
+    expected_report["summary"]["unknown"].setdefault("forwarded", 0)
 
     assert run_reconcile(fleet, release_files) == expected_report
 

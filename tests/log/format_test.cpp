@@ -60,6 +60,15 @@ std::vector<std::byte> get_golden_segment(std::string_view hex = kGoldenHex) {
   return {bytes.begin(), bytes.end()};
 }
 
+std::vector<std::byte> get_golden_segment_of_version(std::uint8_t version) {
+  auto segment = get_golden_segment(kGoldenVersion2Hex);
+  segment[9] = std::byte{version};
+  const auto header = std::span{segment}.first(kSegmentHeaderSize);
+  wire::ByteWriter{header.last(4)}.write_integer<4>(
+      compute_checksum(header.first(header.size() - 4)));
+  return segment;
+}
+
 std::vector<Commit> get_golden_commits() {
   auto opened = make_opened_record(7, "r7");
   opened.is_repeated = true;
@@ -87,7 +96,7 @@ ParsedSegment collect_commits(std::span<const std::byte> segment) {
   return parsed;
 }
 
-TEST(LogFormatTest, WritesGoldenSegmentOfVersion3) {
+TEST(LogFormatTest, WritesGoldenSegmentOfVersion4) {
   constexpr SegmentHeader kHeader{Role::gateway, 2, 3, 0x1122334455667788, 0x99};
   std::vector<std::byte> segment;
   append_segment_header(segment, kHeader);
@@ -98,12 +107,20 @@ TEST(LogFormatTest, WritesGoldenSegmentOfVersion3) {
   std::ranges::copy(make_segment_trailer(kHeader, SegmentEnd::finished),
                     std::back_inserter(segment));
   // These commits differ from version 2 only in the header.
-  auto expected = get_golden_segment(kGoldenVersion2Hex);
-  expected[9] = std::byte{3};
-  const auto header = std::span{expected}.first(kHeader.get_size());
-  wire::ByteWriter{header.last(4)}.write_integer<4>(
-      compute_checksum(header.first(header.size() - 4)));
-  EXPECT_EQ(segment, expected);
+  EXPECT_EQ(segment, get_golden_segment_of_version(4));
+}
+
+TEST(LogFormatTest, EncodesForwardedRangeWithTagBit) {
+  const LogBatch batch{
+      .ranges = {{{}, RangeKind::forwarded, {}, 0, 0, 5}, {{}, RangeKind::delivered, {}, 5, 0, 1}}};
+  CommitEncoder encoder;
+  const auto payload = encoder.encode_commit({}, batch);
+  EXPECT_THAT(get_golden_segment("0058051801"),
+              testing::ElementsAreArray(payload.data(), payload.size()));
+  std::vector<std::byte> segment;
+  append_segment_header(segment, {});
+  append_frame(segment, payload);
+  EXPECT_EQ(collect_commits(segment).commits.at(0).batch.ranges, batch.ranges);
 }
 
 void expect_golden_commits(std::span<const std::byte> segment) {
@@ -117,6 +134,10 @@ void expect_golden_commits(std::span<const std::byte> segment) {
     EXPECT_EQ(commits[index].batch.closed, expected_commits[index].batch.closed);
   }
   EXPECT_EQ(damage.torn_size, 0);
+}
+
+TEST(LogFormatTest, ReadsGoldenSegmentOfVersion3) {
+  expect_golden_commits(get_golden_segment_of_version(3));
 }
 
 TEST(LogFormatTest, ReadsGoldenSegmentOfVersion1) {
@@ -184,11 +205,11 @@ TEST(LogFormatTest, ReportsCorruptHeader) {
 
 TEST(LogFormatTest, RejectsLaterVersion) {
   auto segment = get_golden_segment();
-  segment[9] = std::byte{4};
+  segment[9] = std::byte{5};
   const auto header = std::span{segment}.first(kGoldenHeader.get_size());
   wire::ByteWriter{header.last(4)}.write_integer<4>(
       compute_checksum(header.first(header.size() - 4)));
-  EXPECT_THAT(parse_segment(segment, {}).error().message, HasSubstr("version is 4"));
+  EXPECT_THAT(parse_segment(segment, {}).error().message, HasSubstr("version is 5"));
 }
 
 }  // namespace

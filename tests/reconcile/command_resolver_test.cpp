@@ -15,7 +15,8 @@ class PendingCommandTest : public ReconcilerTest {
     EXPECT_TRUE(operator_log->commit_batch({}, {.opened = {kOpened}, .events = {pending}}));
     log::SegmentWriter robot_log{
         {.state_directory = directory.get_path() / "driven", .role = Role::robot}};
-    EXPECT_TRUE(robot_log.commit_batch({}, {.events = {encode_settled_commands({true, 1000, 7})}}));
+    EXPECT_TRUE(robot_log.commit_batch(
+        {}, {.events = {encode_settled_commands({RangeKind::delivered, 1000, 7})}}));
   }
 
   void close_operator_log(const std::vector<EventRecord>& events) {
@@ -37,6 +38,19 @@ TEST_F(PendingCommandTest, HaveRowsAlthoughTheirConnectionWasClosed) {
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("1003-1007 delivered"));
 }
 
+TEST_F(PendingCommandTest, AreForwardedIfRobotSentThemToPlainSocket) {
+  {
+    log::SegmentWriter robot_log{
+        {.state_directory = directory.get_path() / "driven", .role = Role::robot}};
+    ASSERT_TRUE(robot_log.commit_batch(
+        {}, {.events = {encode_settled_commands({RangeKind::forwarded, 1007, 2}),
+                        encode_settled_commands({RangeKind::gap, 1008, 2})}}));
+  }
+  close_operator_log({});
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("1003-1007 delivered", "1007-1009 forwarded",
+                                                     "1009-1010 not_delivered"));
+}
+
 TEST_F(PendingCommandTest, HaveNoRowsIfRecordWithoutConnectionEndsThem) {
   close_operator_log({encode_pending_commands({1000, 0, 1007, 0})});
   EXPECT_THAT(resolve_ranges(), testing::IsEmpty());
@@ -46,8 +60,8 @@ TEST_F(PendingCommandTest, HaveRowIfFailedCommitHasLostUnknownOutcome) {
   {
     log::SegmentWriter robot_log{
         {.state_directory = directory.get_path() / "driven", .role = Role::robot}};
-    ASSERT_TRUE(
-        robot_log.commit_batch({}, {.events = {encode_settled_commands({false, 1007, 1})}}));
+    ASSERT_TRUE(robot_log.commit_batch(
+        {}, {.events = {encode_settled_commands({RangeKind::gap, 1007, 1})}}));
   }
   fail_operator_commit({.ranges = {make_range(RangeKind::sent, 0, 2, 50)},
                         .events = {encode_command_range({1, 1007, 51, 1})}});

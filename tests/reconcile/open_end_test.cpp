@@ -22,7 +22,7 @@ TEST_F(OpenEndTest, IsNotDeliveredAfterCloseOfReceiver) {
                 {{kOpened.connection_id, ResetReason::timeout, 5}});
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-5 not_delivered"));
   expect_open_ends({"5- not_delivered"});
-  EXPECT_EQ(counts, (ResolutionCounts{0, 5}));
+  EXPECT_EQ(counts, (ResolutionCounts{0, 0, 5}));
 }
 
 TEST_F(OpenEndTest, IsIndeterminateWithoutCloseOfReceiver) {

@@ -31,7 +31,7 @@ TEST(ReconcileOutputTest, JsonIsOneDocumentForAnyNumberOfFindings) {
     for (std::size_t index = 0; index < finding_count; ++index) {
       writer->write_finding(kFinding);
     }
-    writer->finish_output({.corrupt_ranges = {{"not-utf8-\xff", {33, 5}}}}, {1, 2, 3});
+    writer->finish_output({.corrupt_ranges = {{"not-utf8-\xff", {33, 5}}}}, {1, 0, 2, 3});
     const auto json = nlohmann::json::parse(stream.str());
     EXPECT_EQ(json["ranges"].size(), finding_count);
     EXPECT_EQ(json["summary"]["unknown"]["indeterminate"], 3);

@@ -16,7 +16,23 @@ TEST_F(ReconcilerTest, ResolvesEachUnknownOutcome) {
   write_segment(Role::gateway, {make_range(delivered, 0, 20), make_range(gap, 20, 30)});
   EXPECT_THAT(resolve_ranges(),
               ElementsAre("10-20 delivered", "20-30 not_delivered", "30-40 indeterminate"));
-  EXPECT_EQ(counts, (ResolutionCounts{10, 10, 10, 10}));
+  EXPECT_EQ(counts, (ResolutionCounts{10, 0, 10, 10, 10}));
+}
+
+TEST_F(ReconcilerTest, ResolvesForwardedDatagramsAsNeitherDeliveredNorLost) {
+  write_segment(Role::robot, {make_range(sent, 0, 30)});
+  write_segment(Role::gateway, {make_range(delivered, 0, 10), make_range(forwarded, 10, 20),
+                                make_range(gap, 20, 30), make_range(forwarded, 30, 35)});
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-10 delivered", "10-20 forwarded",
+                                            "20-30 not_delivered", "30-35 forwarded"));
+}
+
+TEST_F(ReconcilerTest, ReportsEveryOtherStatementAboutForwardedDatagramAsContradiction) {
+  write_segment(Role::robot, {make_range(sent, 0, 4), make_range(acknowledged, 0, 1)});
+  write_segment(Role::gateway, {make_range(forwarded, 0, 4), make_range(delivered, 1, 2),
+                                make_range(gap, 2, 3), make_range(forwarded, 3, 4)});
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-1 acknowledged_but_missing", "1-2 delivered_twice",
+                                            "2-3 delivered_and_in_gap", "3-4 delivered_twice"));
 }
 
 TEST_F(ReconcilerTest, CountsNoUnknownOutcomeWithoutSenderLog) {
@@ -160,7 +176,7 @@ TEST_F(ReconcilerTest, CountsDoNotDependOnMemoryLimit) {
   }
   for (const std::uint64_t max_interval_count : {20, 300, 100'000}) {
     resolve_ranges({.max_interval_count = max_interval_count});
-    EXPECT_EQ(counts, (ResolutionCounts{0, lost_count, 0, 8000 - lost_count}));
+    EXPECT_EQ(counts, (ResolutionCounts{0, 0, lost_count, 0, 8000 - lost_count}));
   }
 }
 
@@ -191,7 +207,7 @@ TEST_F(ReconcilerTest, ReadsEachSegmentOfALongLogAtMostThreeTimes) {
   for (const log::SyntheticFlow& flow : flows) {
     lost_count += flow.get_lost_count();
   }
-  EXPECT_EQ(counts, (ResolutionCounts{0, lost_count, 0,
+  EXPECT_EQ(counts, (ResolutionCounts{0, 0, lost_count, 0,
                                       kCommitCount * kConnectionCount * 100 - lost_count}));
 
   std::vector<int> read_counts(2 * kCommitCount);

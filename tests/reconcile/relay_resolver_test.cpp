@@ -22,10 +22,9 @@ class RelayResolverTest : public ReconcilerTest {
     log::SegmentWriter operator_log{
         {.state_directory = directory.get_path() / "operator", .role = Role::robot}};
     ASSERT_TRUE(operator_log.commit_batch(
-        {},
-        {.opened = {operator_leg},
-         .ranges = {make_range(RangeKind::delivered, 0, 110), make_range(RangeKind::gap, 110, 120)},
-         .closed = {{kOpened.connection_id, ResetReason::timeout, 130}}}));
+        {}, {.opened = {operator_leg},
+             .ranges = {make_range(operator_kind, 0, 110), make_range(RangeKind::gap, 110, 120)},
+             .closed = {{kOpened.connection_id, ResetReason::timeout, 130}}}));
   }
 
   /// Omits the findings about the operator's own leg.
@@ -40,6 +39,7 @@ class RelayResolverTest : public ReconcilerTest {
   }
 
   std::vector<ConnectionOpenedRecord> gateway_connections{kOpened};
+  RangeKind operator_kind = RangeKind::delivered;
 };
 
 TEST_F(RelayResolverTest, ResolvesFromOperatorLog) {
@@ -49,6 +49,14 @@ TEST_F(RelayResolverTest, ResolvesFromOperatorLog) {
                                    "30-40 indeterminate", "40-50 not_delivered"));
   EXPECT_EQ(findings.back().range.first_send_id, 47);
   EXPECT_EQ(counts[static_cast<std::size_t>(Resolution::indeterminate)], 20);
+}
+
+TEST_F(RelayResolverTest, IsForwardedIfOperatorSentItToPlainSocket) {
+  operator_kind = RangeKind::forwarded;
+  write_logs(/*is_only_copy=*/true);
+  EXPECT_THAT(resolve_uplink(),
+              testing::ElementsAre("0-10 indeterminate", "10-20 forwarded", "20-30 not_delivered",
+                                   "30-40 indeterminate", "40-50 not_delivered"));
 }
 
 TEST_F(RelayResolverTest, ProvesNoLossIfApplicationOfGatewayMayHaveCopy) {

@@ -150,7 +150,7 @@ TEST_F(RelayTest, PassesLossHintThatFollowsOutcome) {
   handle_event({kAlice, 1, LossHint{0, 1, 0, token}});
   run_workers();
   EXPECT_EQ(robot_side.sent.at(0).decode_message<RelayedLoss>().first_sequence, 42);
-  EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::unobserved));
+  EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::relayed));
 }
 
 TEST_F(RelayTest, LogsPositionOnOperatorLegAlsoAfterReceiptTimeout) {
@@ -187,11 +187,39 @@ TEST_F(RelayTest, LogsWhetherOwnApplicationMayHaveRelayedDatagram) {
   EXPECT_THAT(relay_datagram([](api::Receipt& copy) { copy.confirm(); }), IsEmpty());
 }
 
+TEST_F(RelayTest, PassesForwardedOutcomeOfSecondLegToFirstLeg) {
+  grant_lease_to_alice();
+  receive_uplink(kRobot, "frame");
+  const SendToken token = operator_side.sent.at(0).options.token;
+  handle_event({kAlice, 1, OutcomeReport{.count = 1, .first_token = token, .is_forwarded = true}});
+  run_workers();
+  EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::forwarded));
+  EXPECT_THAT(robot_side.relayed_ranges, IsEmpty());
+}
+
+TEST_F(RelayTest, SecondLegChangesLocallyForwardedDatagramOnlyByDelivering) {
+  grant_lease_to_alice();
+  for (const auto& [outcome, expected_disposition] :
+       {std::pair{Outcome::delivered, Disposition::delivered},
+        {Outcome::unknown, Disposition::forwarded},
+        {Outcome::refused, Disposition::forwarded}}) {
+    Delivery delivery = make_delivery(kRobot, 2, {});
+    handle_delivery(delivery);
+    run_workers();
+    receiver.dispositions.clear();
+    std::exchange(delivery.receipt, {}).mark_forwarded();
+    const SendToken token = operator_side.sent.back().options.token;
+    handle_event({kAlice, 1, OutcomeReport{.count = 1, .outcome = outcome, .first_token = token}});
+    run_workers();
+    EXPECT_THAT(receiver.dispositions, ElementsAre(expected_disposition));
+  }
+}
+
 TEST_F(RelayTest, SettlesCommandWithOutcomeOfSecondLeg) {
   grant_lease_to_alice();
   for (const auto& [outcome, expected_disposition] :
        {std::pair{Outcome::delivered, Disposition::delivered},
-        {Outcome::unknown, Disposition::unobserved},
+        {Outcome::unknown, Disposition::relayed},
         {Outcome::refused, Disposition::dropped}}) {
     receive_message(kAlice, Command{kSession});
     EXPECT_THAT(receiver.dispositions, IsEmpty());

@@ -62,13 +62,19 @@ struct RandomExchange : ReportExchange {
     ledger.handle_log_commit(batch.batch_id, is_durable);
     for (const RangeRecord& range : batch.ranges) {
       RC_ASSERT(range.first_sequence == is_durably_delivered.size());
+      is_durably_forwarded.insert(is_durably_forwarded.end(), range.count,
+                                  is_durable && range.kind == RangeKind::forwarded);
       is_durably_delivered.insert(is_durably_delivered.end(), range.count,
                                   is_durable && range.kind == RangeKind::delivered);
     }
   }
 
   void run_step(std::uint8_t action, std::uint8_t value) {
-    if (action < 3) {
+    if (action == 8) {
+      transmit_datagrams(value % 5 + 1);
+      ledger.append_unsettled(value % 5 + 1);
+      ledger.settle_range(ledger.get_end() - 1, Disposition::forwarded);
+    } else if (action < 3) {
       transmit_datagrams(value % 5 + 1);
       ledger.append_range(value % 5 + 1, action > 0);
     } else if (action == 3) {
@@ -87,16 +93,17 @@ struct RandomExchange : ReportExchange {
 
   RingQueue<LogBatch> open_batches;
   std::vector<bool> is_durably_delivered;
+  std::vector<bool> is_durably_forwarded;
   std::vector<wire::DeliveryReport> reports;
   std::vector<SequenceNumber> acknowledgements{0};
 };
 
-RC_GTEST_PROP(DeliveryReportProperty, OutcomeIsDeliveredExactlyIfDurablyLogged,
+RC_GTEST_PROP(DeliveryReportProperty, OutcomeIsDeliveredOrForwardedExactlyIfDurablyLogged,
               (std::uint32_t seed)) {
   RandomExchange exchange;
   std::mt19937 random{seed};
   for (int step = *rc::gen::inRange(0, 1000); step > 0; --step) {
-    const std::uint8_t action = random() % 8;
+    const std::uint8_t action = random() % (8 + seed % 2);
     exchange.run_step(action, random());
   }
   exchange.open_batches.push_back(exchange.collect_batch());
@@ -105,10 +112,15 @@ RC_GTEST_PROP(DeliveryReportProperty, OutcomeIsDeliveredExactlyIfDurablyLogged,
   }
   exchange.exchange_reports();
   std::vector<bool> is_confirmed;
+  std::vector<bool> is_forwarded;
   for (const OutcomeReport& report : exchange.take_outcomes()) {
     RC_ASSERT(report.first_send_id == is_confirmed.size());
     is_confirmed.insert(is_confirmed.end(), report.count, report.outcome == Outcome::delivered);
+    is_forwarded.insert(is_forwarded.end(), report.count, report.is_forwarded);
   }
+  RC_ASSERT(is_forwarded == exchange.is_durably_forwarded);
+  RC_ASSERT(
+      std::cmp_equal(exchange.context.counters.forwarded, std::ranges::count(is_forwarded, true)));
   RC_ASSERT(is_confirmed == exchange.is_durably_delivered);
 }
 
@@ -207,11 +219,11 @@ TEST_F(DeliveryReportTest, OutcomesAndHintsReturnTokens) {
   tracker.handle_report({0, {1, 5}});
   tracker.record_refusal(6, RefusalReason::expired, 9);
   using testing::FieldsAre, testing::_;
-  EXPECT_THAT(take_outcomes(), ElementsAre(FieldsAre(0U, 1U, Outcome::delivered, _, _, 70U),
-                                           FieldsAre(1U, 2U, Outcome::unknown, _, _, 71U),
-                                           FieldsAre(3U, 1U, Outcome::unknown, _, _, 5U),
-                                           FieldsAre(4U, 2U, Outcome::unknown, _, _, 0U),
-                                           FieldsAre(6U, 1U, Outcome::refused, _, _, 9U)));
+  EXPECT_THAT(take_outcomes(), ElementsAre(FieldsAre(0U, 1U, Outcome::delivered, _, _, 70U, false),
+                                           FieldsAre(1U, 2U, Outcome::unknown, _, _, 71U, false),
+                                           FieldsAre(3U, 1U, Outcome::unknown, _, _, 5U, false),
+                                           FieldsAre(4U, 2U, Outcome::unknown, _, _, 0U, false),
+                                           FieldsAre(6U, 1U, Outcome::refused, _, _, 9U, false)));
 }
 
 TEST_F(DeliveryReportTest, ReceiverContinuesAcrossWrapOfTruncatedSequenceNumbers) {

@@ -79,6 +79,7 @@ struct EventDetailWriter {
     output.first_token = report.first_token;
     output.outcome = static_cast<mpdgram_outcome>(report.outcome);
     output.refusal_reason = static_cast<mpdgram_refusal_reason>(report.refusal_reason);
+    output.is_forwarded = report.is_forwarded;
   }
   void operator()(const LossHint& hint) const {
     output.type = MPDGRAM_EVENT_LOSS_HINT;

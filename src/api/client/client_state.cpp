@@ -111,7 +111,8 @@ void ClientState::apply_event(const Event& event) {
       return;
     }
     counters.sent += report->count;
-    (report->outcome == Outcome::delivered ? counters.acknowledged : counters.unknown) +=
+    std::uint64_t& unconfirmed_count = report->is_forwarded ? counters.forwarded : counters.unknown;
+    (report->outcome == Outcome::delivered ? counters.acknowledged : unconfirmed_count) +=
         report->count;
   }
 }

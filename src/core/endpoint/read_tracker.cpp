@@ -32,7 +32,7 @@ void ReadTracker::record_release(TimePoint now, const DeliveryId& id, ReadResult
 void ReadTracker::record_settlement(TimePoint now, const DeliveryId& id, Disposition disposition) {
   Channel& channel = channels_[id.channel];
   --channel.unsettled_count;
-  channel.is_latest_delivered = disposition == Disposition::delivered;
+  channel.is_latest_delivered = is_success(disposition);
   if (channel.latest_result == ReadResult::partly_read) {
     end_sample(now, channel, id.sequence, channel.is_latest_delivered);
   }

@@ -90,9 +90,9 @@ void ServiceMeter::record_disposition(ChannelId channel, Disposition disposition
   }
   const wire::ServiceSet service = wire::get_channel_service(channel);
   seen_ |= service;
-  if (disposition == Disposition::delivered) {
+  if (is_success(disposition)) {
     delivered_ |= service;
-  } else if (disposition != Disposition::unobserved) {
+  } else if (disposition != Disposition::relayed) {
     missed_ |= service;
   }
 }

@@ -15,12 +15,20 @@ constexpr Duration kRepeatInterval = 100ms;
 constexpr std::size_t kMaxCollectedRuns = 4096;
 constexpr std::uint64_t kMaxRunLength = std::numeric_limits<std::uint16_t>::max();
 
+wire::RunKind get_run_kind(Disposition disposition) {
+  if (disposition == Disposition::forwarded) {
+    return wire::RunKind::forwarded;
+  }
+  return disposition == Disposition::delivered ? wire::RunKind::delivered
+                                               : wire::RunKind::unconfirmed;
+}
+
 /// Appends `count` datagrams to `report`. Returns false if not all of them fit.
-bool append_to_report(wire::DeliveryReport& report, std::uint64_t count, bool is_delivered) {
+bool append_to_report(wire::DeliveryReport& report, std::uint64_t count, wire::RunKind kind) {
   auto& lengths = report.run_lengths;
   while (count > 0) {
-    const bool is_last_delivered = lengths.size() % 2 == 1;
-    if (!lengths.empty() && is_last_delivered == is_delivered && lengths.back() < kMaxRunLength) {
+    if (!lengths.empty() && report.get_run_kind(lengths.size() - 1) == kind &&
+        lengths.back() < kMaxRunLength) {
       const std::uint64_t added_count = std::min(count, kMaxRunLength - lengths.back());
       lengths.back() += added_count;
       count -= added_count;
@@ -75,9 +83,8 @@ void DeliveryLedger::collect_log_records(ConnectionId connection_id, LogBatch& b
     Run& run = runs_[collected_count_];
     run.batch_id = batch.batch_id;
     if (run.disposition != Disposition::unknown) {
-      const bool is_delivered = run.disposition == Disposition::delivered;
       batch.ranges.push_back({.connection_id = connection_id,
-                              .kind = is_delivered ? RangeKind::delivered : RangeKind::gap,
+                              .kind = get_range_kind(run.disposition),
                               .first_sequence = run.first_sequence,
                               .count = run.count});
     }
@@ -111,9 +118,13 @@ void DeliveryLedger::fill_report(TimePoint now, wire::DeliveryReport& report) {
   }
   next_report_time_ = now + kRepeatInterval;
   report.first_sequence = static_cast<std::uint32_t>(runs_.front().first_sequence);
-  for (std::size_t index = 0; index < durable_count_; ++index) {
+  const std::size_t run_count = std::min(durable_count_, wire::kMaxDeliveryRuns);
+  report.has_forwarded_runs = std::ranges::any_of(boost::irange(run_count), [&](std::size_t index) {
+    return runs_[index].disposition == Disposition::forwarded;
+  });
+  for (std::size_t index = 0; index < run_count; ++index) {
     const Run& run = runs_[index];
-    if (!append_to_report(report, run.count, run.disposition == Disposition::delivered)) {
+    if (!append_to_report(report, run.count, get_run_kind(run.disposition))) {
       break;
     }
   }

@@ -115,7 +115,7 @@ std::optional<Datagram> Receiver::receive(TimePoint now) {
 
 void Receiver::settle_datagram(SequenceNumber sequence, Disposition disposition) {
   Disposition logged_disposition = disposition;
-  if (disposition == Disposition::unobserved) {
+  if (disposition == Disposition::relayed) {
     logged_disposition = Disposition::unknown;
   } else if (disposition == Disposition::unread) {
     logged_disposition = Disposition::dropped;

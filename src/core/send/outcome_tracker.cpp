@@ -124,40 +124,40 @@ void OutcomeTracker::handle_report(const wire::DeliveryReport& report) {
     return;
   }
   // The receiver no longer holds anything before the start of its report.
-  resolve_until(end, Outcome::unknown);
-  bool is_delivered = true;
-  for (const std::uint16_t run_length : report.run_lengths) {
-    end = std::min(end + run_length, next_sequence_);
-    resolve_until(end, is_delivered ? Outcome::delivered : Outcome::unknown);
-    is_delivered = !is_delivered;
+  resolve_until(end, wire::RunKind::unconfirmed);
+  for (std::size_t index = 0; index < report.run_lengths.size(); ++index) {
+    end = std::min(end + report.run_lengths[index], next_sequence_);
+    resolve_until(end, report.get_run_kind(index));
   }
   reported_end_ = std::max(reported_end_, end);
 }
 
 void OutcomeTracker::handle_timeout(TimePoint now) {
   while (get_next_timeout() <= now) {
-    resolve_until(runs_[resolved_run_count_].get_end(), Outcome::unknown);
+    resolve_until(runs_[resolved_run_count_].get_end(), wire::RunKind::unconfirmed);
   }
 }
 
 void OutcomeTracker::abandon_pending() {
-  resolve_until(next_sequence_, Outcome::unknown);
+  resolve_until(next_sequence_, wire::RunKind::unconfirmed);
   runs_ = {};
   resolved_run_count_ = 0;
 }
 
-void OutcomeTracker::resolve_until(SequenceNumber end, Outcome outcome) {
+void OutcomeTracker::resolve_until(SequenceNumber end, wire::RunKind kind) {
   if (end <= first_unresolved_) {
     return;
   }
   const std::uint64_t total_count = end - first_unresolved_;
+  const Outcome outcome = kind == wire::RunKind::delivered ? Outcome::delivered : Outcome::unknown;
+  const bool is_forwarded = kind == wire::RunKind::forwarded;
   if (outcome == Outcome::delivered) {
     context_.counters.acknowledged += total_count;
     append_log_record({.kind = RangeKind::acknowledged,
                        .first_sequence = first_unresolved_,
                        .count = total_count});
   } else {
-    context_.counters.unknown += total_count;
+    (is_forwarded ? context_.counters.forwarded : context_.counters.unknown) += total_count;
   }
   while (first_unresolved_ < end) {
     const Run& run = runs_[resolved_run_count_];
@@ -166,7 +166,8 @@ void OutcomeTracker::resolve_until(SequenceNumber end, Outcome outcome) {
                                       .count = count,
                                       .outcome = outcome,
                                       .first_sequence = first_unresolved_,
-                                      .first_token = run.get_token(first_unresolved_)});
+                                      .first_token = run.get_token(first_unresolved_),
+                                      .is_forwarded = is_forwarded});
     first_unresolved_ += count;
     if (first_unresolved_ == run.get_end()) {
       ++resolved_run_count_;

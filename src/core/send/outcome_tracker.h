@@ -77,7 +77,7 @@ class OutcomeTracker {
     TimePoint send_time;
   };
 
-  void resolve_until(SequenceNumber end, Outcome outcome);
+  void resolve_until(SequenceNumber end, wire::RunKind kind);
   void emit_hint(const Run& run, SequenceNumber sequence);
   void discard_old_runs(TimePoint now);
   void append_log_record(RangeRecord record);

@@ -46,7 +46,7 @@ void SentDatagram::confirm_delivery() const {
 }
 
 void SentDatagram::count_unobserved() const {
-  receipt.mark_unknown(Disposition::unobserved);
+  receipt.mark_forwarded();
   if (flow != nullptr) {
     ++flow->counters->forwarded;
   }

@@ -77,8 +77,8 @@ void ConnectionSnapshot::handle_event(const Event& event, std::string_view peer_
     outcomes = {};
   } else if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
     if (event.epoch == epoch && report->first_token != 0 && report->outcome != Outcome::refused) {
-      (report->outcome == Outcome::delivered ? outcomes.delivered : outcomes.unknown) +=
-          report->count;
+      const bool is_confirmed = report->outcome == Outcome::delivered || report->is_forwarded;
+      (is_confirmed ? outcomes.delivered : outcomes.unknown) += report->count;
     }
   } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
     log_message(LogLevel::info, "{}: connection reset ({}), epoch {}", peer_name,

@@ -82,10 +82,8 @@ void diagnose_datagrams(const PeerReport& peer, Messages& causes) {
                format_reasons<RefusalReason>(peer_refusals));
   report_ratio(get_ratio(sum_counts(recent.refused), recent.sent), "of outgoing datagrams refused",
                format_reasons<RefusalReason>(recent.refused));
-  report_ratio(get_ratio(recent.unknown, recent.acknowledged), "of outgoing datagrams unconfirmed",
-               peer.snapshot->state.outcomes.delivered == 0
-                   ? " (an application on another host needs trust_network, and no closed port)"
-                   : "");
+  report_ratio(get_ratio(recent.unknown, recent.acknowledged + recent.forwarded),
+               "of outgoing datagrams unconfirmed", "");
 }
 
 void diagnose_channels(DaemonRole role, const PeerReport& peer, Messages& causes) {
@@ -259,9 +257,10 @@ StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
 
 double get_miss_ratio(const PeerReport& peer) {
   const DatagramCounters& recent = peer.recent_datagrams;
-  return get_ratio(sum_counts(recent.refused) + sum_counts(peer.recent_reported.refused) +
-                       recent.unknown + recent.missed,
-                   recent.acknowledged + recent.delivered + peer.recent_unread_count);
+  return get_ratio(
+      sum_counts(recent.refused) + sum_counts(peer.recent_reported.refused) + recent.unknown +
+          recent.missed,
+      recent.acknowledged + recent.forwarded + recent.delivered + peer.recent_unread_count);
 }
 
 bool has_stopped_confirming(const PeerReport& peer) {

@@ -20,6 +20,8 @@ constexpr unsigned kImpliesConnection = 0x08;
 constexpr unsigned kImpliesSequence = 0x10;
 constexpr unsigned kImpliesSendId = 0x20;
 constexpr unsigned kIsRepeated = 0x40;
+/// With the type of RangeKind::delivered, it stands for RangeKind::forwarded.
+constexpr unsigned kIsForwarded = 0x40;
 // The forms of a DaemonSendId that is not implied.
 constexpr unsigned kNamesClient = 0x40;
 constexpr unsigned kContinuesCounter = 0x80;
@@ -104,7 +106,9 @@ class RecordWriter {
   }
 
   void write_range(std::uint64_t connection_number, const RangeRecord& record) {
-    start_record(static_cast<unsigned>(record.kind), connection_number);
+    start_record(
+        record.kind == RangeKind::forwarded ? kIsForwarded : static_cast<unsigned>(record.kind),
+        connection_number);
     append_varint(output_, record.count);
     if (has_sequence(record.kind)) {
       write_field(kImpliesSequence, record.first_sequence, context_.next_sequence);
@@ -220,6 +224,9 @@ class RecordReader {
   }
 
   void read_ranges(ConnectionId connection_id, RangeKind kind, std::vector<RangeRecord>& records) {
+    if (kind == RangeKind::delivered && (tag_ & kIsForwarded) != 0) {
+      kind = RangeKind::forwarded;
+    }
     if (kind != RangeKind::sent || (tag_ & kListsCounters) != kListsCounters) {
       records.push_back(read_range(connection_id, kind));
       return;

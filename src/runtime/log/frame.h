@@ -15,7 +15,7 @@
 namespace mpdgram::log {
 
 /// The version that is written. All earlier ones are read.
-inline constexpr std::uint16_t kFormatVersion = 3;
+inline constexpr std::uint16_t kFormatVersion = 4;
 /// The first version whose segments have a file identity, padding and a trailer.
 inline constexpr std::uint16_t kTrailerVersion = 2;
 inline constexpr std::size_t kSegmentHeaderSize = 41;

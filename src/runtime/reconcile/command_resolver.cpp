@@ -99,7 +99,8 @@ void CommandResolver::report_open_end(Finding finding, const SequenceSet& sequen
                                       const Settlements& settlements) const {
   ResolvedRange& range = finding.range;
   // Every command before the last one that a log has was sent.
-  if (const SequenceSet rest = sequences - settlements.delivered - settlements.gaps;
+  if (const SequenceSet rest =
+          sequences - settlements.delivered - settlements.forwarded - settlements.gaps;
       !rest.empty()) {
     range.count = std::max(range.count,
                            boost::icl::first(*rest.rbegin()) - std::uint64_t{range.first_sequence});
@@ -128,7 +129,9 @@ CommandResolver::Settlements CommandResolver::read_settlements(const SequenceSet
   const auto add_commit = [&](const log::Commit& commit) {
     for (const EventRecord& record : commit.batch.events) {
       if (const auto commands = decode_settled_commands(record)) {
-        (commands->is_delivered ? settlements.delivered : settlements.gaps) +=
+        SequenceSet& unconfirmed =
+            commands->kind == RangeKind::gap ? settlements.gaps : settlements.forwarded;
+        (commands->kind == RangeKind::delivered ? settlements.delivered : unconfirmed) +=
             select_sequences(sequences, make_interval(commands->first_sequence, commands->count));
       }
     }
@@ -137,21 +140,24 @@ CommandResolver::Settlements CommandResolver::read_settlements(const SequenceSet
     // The commands of a segment that has been deleted since stay indeterminate.
     std::ignore = log::read_segment(log_index_.segments[index].file, add_commit);
   }
-  settlements.gaps -= settlements.delivered;
+  settlements.forwarded -= settlements.delivered;
+  settlements.gaps -= settlements.delivered + settlements.forwarded;
   return settlements;
 }
 
 void CommandResolver::report_findings(const Finding& finding, const SequenceSet& sequences,
                                       const Settlements& settlements) const {
   const SequenceSet delivered = settlements.delivered & sequences;
+  const SequenceSet forwarded = settlements.forwarded & sequences;
   const SequenceSet gaps = settlements.gaps & sequences;
   const bool is_received = finding.range.resolution == Resolution::received;
-  split_by_resolution(
-      finding,
-      {{is_received ? Resolution::received : Resolution::delivered, delivered},
-       {Resolution::not_delivered, gaps},
-       {Resolution::indeterminate, (sequences & get_interval(finding)) - delivered - gaps}},
-      visitor_);
+  split_by_resolution(finding,
+                      {{is_received ? Resolution::received : Resolution::delivered, delivered},
+                       {Resolution::forwarded, forwarded},
+                       {Resolution::not_delivered, gaps},
+                       {Resolution::indeterminate,
+                        (sequences & get_interval(finding)) - delivered - forwarded - gaps}},
+                      visitor_);
 }
 
 }  // namespace mpdgram::reconcile

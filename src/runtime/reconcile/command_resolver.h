@@ -24,6 +24,7 @@ class CommandResolver {
  private:
   struct Settlements {
     SequenceSet delivered;
+    SequenceSet forwarded;
     SequenceSet gaps;
   };
 

@@ -53,6 +53,7 @@ struct Evidence {
   StatementCursor sent;
   StatementCursor acknowledged;
   StatementCursor delivered;
+  StatementCursor forwarded;
   StatementCursor gap;
   StatementCursor covered;
   StatementCursor unlogged;
@@ -61,14 +62,28 @@ struct Evidence {
 
   SequenceNumber advance_to(SequenceNumber position) {
     return std::min({sent.advance_to(position), acknowledged.advance_to(position),
-                     delivered.advance_to(position), gap.advance_to(position),
-                     covered.advance_to(position), unlogged.advance_to(position),
-                     transmitted.advance_to(position), after_close.advance_to(position)});
+                     delivered.advance_to(position), forwarded.advance_to(position),
+                     gap.advance_to(position), covered.advance_to(position),
+                     unlogged.advance_to(position), transmitted.advance_to(position),
+                     after_close.advance_to(position)});
+  }
+
+  [[nodiscard]] Resolution resolve_forwarded(bool is_undelivered) const {
+    if (forwarded.is_stated_twice() || delivered.is_stated()) {
+      return Resolution::delivered_twice;
+    }
+    if (is_undelivered) {
+      return Resolution::delivered_and_in_gap;
+    }
+    return acknowledged.is_stated() ? Resolution::acknowledged_but_missing : Resolution::forwarded;
   }
 
   /// Returns nothing if no log shows that the datagram was transmitted.
   [[nodiscard]] std::optional<Resolution> get_resolution() const {
     const bool is_undelivered = gap.is_stated() || after_close.is_stated();
+    if (forwarded.is_stated()) {
+      return resolve_forwarded(is_undelivered);
+    }
     if (delivered.is_stated_twice()) {
       return Resolution::delivered_twice;
     }
@@ -148,6 +163,7 @@ void DirectionJoin::resolve_ranges(const RangeVisitor& visitor) const {
   Evidence evidence{.sent = make_cursor(RangeKind::sent),
                     .acknowledged = make_cursor(RangeKind::acknowledged),
                     .delivered = make_cursor(RangeKind::delivered),
+                    .forwarded = make_cursor(RangeKind::forwarded),
                     .gap = make_cursor(RangeKind::gap),
                     .covered = StatementCursor{covered_},
                     .unlogged = StatementCursor{{Statement{unlogged_sends_}}},

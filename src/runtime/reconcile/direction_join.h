@@ -44,7 +44,7 @@ class DirectionJoin {
   SequenceInterval unlogged_sends_;
   std::vector<Statement> transmissions_;
   SequenceInterval undelivered_;
-  std::array<std::vector<Statement>, kSequencedKindCount> statements_by_kind_;
+  std::array<std::vector<Statement>, kRangeKindCount> statements_by_kind_;
 };
 
 }  // namespace mpdgram::reconcile

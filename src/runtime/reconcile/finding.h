@@ -15,8 +15,6 @@ namespace mpdgram::reconcile {
 using log::Role;
 
 inline constexpr std::array kRoles{Role::robot, Role::gateway};
-/// The kinds of range that have sequence numbers come first in RangeKind.
-inline constexpr auto kSequencedKindCount = static_cast<std::size_t>(RangeKind::refused);
 
 [[nodiscard]] constexpr Role get_peer_role(Role role) {
   return role == Role::robot ? Role::gateway : Role::robot;
@@ -24,7 +22,9 @@ inline constexpr auto kSequencedKindCount = static_cast<std::size_t>(RangeKind::
 
 /// Returns the end that sent the datagrams of a record of `kind` in the log of `writer`.
 [[nodiscard]] constexpr Role get_sender(Role writer, RangeKind kind) {
-  return kind == RangeKind::delivered || kind == RangeKind::gap ? get_peer_role(writer) : writer;
+  return kind == RangeKind::delivered || kind == RangeKind::forwarded || kind == RangeKind::gap
+             ? get_peer_role(writer)
+             : writer;
 }
 
 template <typename Value>
@@ -75,6 +75,7 @@ struct ConnectionKey {
 enum class Resolution : std::uint8_t {
   // The sender's outcome is unknown.
   delivered,      ///< The receiver logged the delivery.
+  forwarded,      ///< The receiver logged that it sent the datagram to a plain UDP socket.
   not_delivered,  ///< The receiver logged a gap.
   indeterminate,  ///< The receiver logged nothing.
   // The sender was told `delivered`.
@@ -82,13 +83,13 @@ enum class Resolution : std::uint8_t {
   unverified,  ///< That part of the receiver's log is not among the inputs.
   // That part of the sender's log is not among the inputs.
   received,  ///< The receiver logged the delivery.
-  // Contradictions.
+  // Contradictions. In the last two, a `forwarded` record counts like a delivery.
   acknowledged_but_missing,
   acknowledged_but_in_gap,
   delivered_twice,
   delivered_and_in_gap,
 };
-inline constexpr std::size_t kResolutionCount = 10;
+inline constexpr std::size_t kResolutionCount = 11;
 inline constexpr Resolution kFirstContradiction = Resolution::acknowledged_but_missing;
 
 /// The resolution of `count` consecutive datagrams. With a `count` of 0, it is that of any datagram

@@ -166,6 +166,7 @@ std::string format_summary(const InputSummary& input, const ResolutionCounts& co
 
 std::string_view to_string(Resolution resolution) {
   static constexpr std::array<std::string_view, kResolutionCount> kNames{"delivered",
+                                                                         "forwarded",
                                                                          "not_delivered",
                                                                          "indeterminate",
                                                                          "confirmed",

@@ -57,6 +57,7 @@ void RelayResolver::flush_findings() {
     const LegRecords& target = targets.at(make_leg_key(gateway_key, range.target));
     LegRecords& source = sources.at(make_leg_key(gateway_key, range.source));
     source.delivered += map_to_source(range, target.delivered);
+    source.forwarded += map_to_source(range, target.forwarded);
     if (range.is_only_copy) {
       source.undelivered += map_to_source(range, target.undelivered);
     }
@@ -102,7 +103,8 @@ void RelayResolver::read_receipts(const ConnectionKey& key, LegRecords& leg) con
     for (const RangeRecord& record : commit.batch.ranges) {
       if (record.connection_id == key.connection_id &&
           get_sender(Role::robot, record.kind) == Role::gateway) {
-        (record.kind == RangeKind::delivered ? leg.delivered : leg.undelivered) +=
+        SequenceSet& unconfirmed = record.kind == RangeKind::gap ? leg.undelivered : leg.forwarded;
+        (record.kind == RangeKind::delivered ? leg.delivered : unconfirmed) +=
             select_sequences(leg.sequences, make_interval(record.first_sequence, record.count));
       }
     }
@@ -119,13 +121,17 @@ void RelayResolver::read_receipts(const ConnectionKey& key, LegRecords& leg) con
 void RelayResolver::report_parts(const Finding& finding, const LegRecords& source) const {
   const SequenceSet sequences{get_interval(finding)};
   const SequenceSet delivered = select_sequences(source.delivered, get_interval(finding));
+  const SequenceSet forwarded =
+      select_sequences(source.forwarded, get_interval(finding)) - delivered;
   const SequenceSet undelivered =
-      (select_sequences(source.undelivered, get_interval(finding))) - delivered;
-  split_by_resolution(finding,
-                      {{Resolution::delivered, delivered},
-                       {Resolution::not_delivered, undelivered},
-                       {Resolution::indeterminate, sequences - delivered - undelivered}},
-                      visitor_);
+      select_sequences(source.undelivered, get_interval(finding)) - delivered - forwarded;
+  split_by_resolution(
+      finding,
+      {{Resolution::delivered, delivered},
+       {Resolution::forwarded, forwarded},
+       {Resolution::not_delivered, undelivered},
+       {Resolution::indeterminate, sequences - delivered - forwarded - undelivered}},
+      visitor_);
 }
 
 }  // namespace mpdgram::reconcile

@@ -25,6 +25,7 @@ class RelayResolver {
   struct LegRecords {
     SequenceSet sequences;
     SequenceSet delivered;
+    SequenceSet forwarded;
     SequenceSet undelivered;
   };
   using Legs = std::map<LegKey, LegRecords>;

@@ -57,7 +57,7 @@ class SegmentIndexer {
   struct Cursor {
     ConnectionKey key;
     ConnectionIndex* connection = nullptr;
-    std::array<SequenceNumber, kSequencedKindCount> end_by_kind{};
+    std::array<SequenceNumber, kRangeKindCount> end_by_kind{};
     SendId end_send_id = 0;
     LogTime send_time;
     SendIdsByClient* client_send_ids = nullptr;  ///< Null until a client has sent.

@@ -31,9 +31,9 @@ void CommandRecorder::handle_command(const Command& command, const api::Receipt&
   }
   const SequenceNumber sequence = get_command_sequence(command.session, command.number);
   receipt.set_observer([&robot = robot_, sequence](Disposition disposition) {
-    if (disposition != Disposition::unknown && disposition != Disposition::unobserved) {
-      robot.record_event(std::nullopt, encode_settled_commands(
-                                           {disposition == Disposition::delivered, sequence, 1}));
+    if (disposition != Disposition::unknown && disposition != Disposition::relayed) {
+      robot.record_event(std::nullopt,
+                         encode_settled_commands({get_range_kind(disposition), sequence, 1}));
     }
   });
 }
@@ -49,9 +49,9 @@ void CommandRecorder::handle_request(TimePoint send_time, const LeaseRequest& re
   const auto record_gap = [&](std::uint64_t end) {
     if (recorded_count < end) {
       robot_.record_event(
-          std::nullopt,
-          encode_settled_commands({false, get_command_sequence(request.session, recorded_count),
-                                   end - recorded_count}));
+          std::nullopt, encode_settled_commands(
+                            {RangeKind::gap, get_command_sequence(request.session, recorded_count),
+                             end - recorded_count}));
       recorded_count = end;
     }
   };

@@ -95,7 +95,7 @@ void LeaseServer::handle_event(const Event& event) {
     const auto relayed_count = relayed_ids_.count_members(report->first_send_id, report->count);
     if (report->outcome == Outcome::refused) {
       count_refusal(report->refusal_reason, relayed_count);
-    } else if (report->outcome == Outcome::unknown) {
+    } else if (may_be_lost(*report)) {
       drops_.count_drops(Direction::uplink, MissCause::lost, relayed_count);
     }
     pending_outcome_count_ -= report->first_token != 0 ? report->count : 0;

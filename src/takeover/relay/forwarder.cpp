@@ -40,7 +40,8 @@ void Forwarder::handle_settlement(const Settlement& settlement) {
     handle_loss({settlement.first_token, settlement.count});
   }
   record_relayed_ranges(expired_receipts_, settlement);
-  if (settlement.outcome == Outcome::unknown) {
+  const bool is_unconfirmed = settlement.outcome == Outcome::unknown && !settlement.is_forwarded;
+  if (is_unconfirmed) {
     record_relayed_ranges(held_receipts_, settlement);
   }
   const auto [first, last] = find_receipts(settlement.first_token, settlement.count);
@@ -48,12 +49,14 @@ void Forwarder::handle_settlement(const Settlement& settlement) {
     const api::Receipt receipt = std::exchange(entry->second.receipt, {});
     if (settlement.outcome == Outcome::delivered) {
       receipt.confirm();
-    } else if (settlement.outcome == Outcome::unknown) {
+    } else if (settlement.is_forwarded) {
+      receipt.mark_forwarded();
+    } else if (is_unconfirmed) {
       // It has arrived on this leg. The second leg counts the unknown outcome.
-      receipt.mark_unknown(Disposition::unobserved);
+      receipt.mark_unknown(Disposition::relayed);
     }
   }
-  if (settlement.outcome != Outcome::unknown) {  // Otherwise a LossNotice may follow.
+  if (!is_unconfirmed) {  // Otherwise a LossNotice may follow.
     held_receipts_.erase(first, last);
   }
 }
@@ -175,7 +178,10 @@ const OutcomeReport* Forwarder::handle_feedback(const Event& event) {
   if (report == nullptr || !is_relay_token(report->first_token)) {
     return nullptr;
   }
-  Settlement settlement{report->first_token, report->count, report->outcome};
+  Settlement settlement{.first_token = report->first_token,
+                        .count = report->count,
+                        .outcome = report->outcome,
+                        .is_forwarded = report->is_forwarded};
   if (const Peer& peer = *gateway_.get_peer(event.peer);
       report->outcome != Outcome::refused && peer.role != PeerRole::robot) {
     settlement.position = {get_key_prefix(peer.public_key), event.epoch, report->first_sequence};

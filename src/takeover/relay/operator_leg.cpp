@@ -64,7 +64,7 @@ void OperatorLeg::handle_event(const Event& event) {
                        to_miss_cause(refusal->refusal_reason, MissCause::operator_link_full),
                        refusal->count);
   } else if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
-    if (report->outcome == Outcome::unknown && is_relay_token(report->first_token)) {
+    if (may_be_lost(*report) && is_relay_token(report->first_token)) {
       drops_.count_drops(Direction::uplink, MissCause::lost, report->count);
     }
   } else if (std::holds_alternative<Connected>(event.detail)) {

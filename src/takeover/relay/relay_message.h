@@ -85,6 +85,7 @@ struct Settlement {
   std::uint64_t count = 0;
   Outcome outcome = Outcome::unknown;
   std::optional<LegPosition> position;  ///< If they were transmitted to an operator.
+  bool is_forwarded = false;
 };
 
 /// To the worker that received `count` datagrams: the second leg has probably lost them.

@@ -224,6 +224,7 @@ class mpdgram_event(ctypes.Structure):
         ("first_token", ctypes.c_uint64),
         ("is_planned_move", ctypes.c_bool),
         ("channels", ctypes.POINTER(ctypes.c_uint8)),
+        ("is_forwarded", ctypes.c_bool),
     ]
 
 
@@ -238,6 +239,7 @@ class mpdgram_datagram_counters(ctypes.Structure):
         ("refusal_reason_count", ctypes.c_size_t),
         ("dropped", ctypes.POINTER(ctypes.c_uint64)),
         ("drop_reason_count", ctypes.c_size_t),
+        ("forwarded", ctypes.c_uint64),
     ]
 
 

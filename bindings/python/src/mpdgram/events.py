@@ -60,6 +60,8 @@ class OutcomeReport(Event):
     Refused datagrams have a `refusal_reason`, and the others have a `first_sequence`, except
     those that were outstanding when a client lost its daemon.
     Their tokens are consecutive from `first_token`, which is 0 if they were sent without one.
+    With `is_forwarded`, the outcome is UNKNOWN because a daemon has sent the datagrams in time to
+    a plain UDP socket, which cannot confirm that they were read.
     """
 
     first_send_id: int
@@ -68,6 +70,7 @@ class OutcomeReport(Event):
     first_sequence: int | None
     refusal_reason: RefusalReason | None
     first_token: int = 0
+    is_forwarded: bool = False
 
 
 @dataclass(slots=True)
@@ -128,6 +131,7 @@ def _decode_outcome_report(event: mpdgram_event) -> tuple[object, ...]:
         None if is_refused or event.first_sequence == NO_SEQUENCE else event.first_sequence,
         RefusalReason(event.refusal_reason) if is_refused else None,
         event.first_token,
+        event.is_forwarded,
     )
 
 

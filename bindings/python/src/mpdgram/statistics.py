@@ -30,6 +30,7 @@ class DatagramCounters:
     missed: int
     refused: dict[RefusalReason, int]
     dropped: dict[DropReason, int]
+    forwarded: int
 
 
 @dataclass(frozen=True)
