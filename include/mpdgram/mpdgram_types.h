@@ -453,4 +453,5 @@ typedef struct mpdgram_statistics {
   size_t unconnected_path_count;
   uint64_t gateway_list_version;
   uint64_t throttled_connections;
+  uint64_t clock_steps;
 } mpdgram_statistics;

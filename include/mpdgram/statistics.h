@@ -120,6 +120,9 @@ struct Statistics {
   /// Packets that the kernel dropped because a receive buffer was full. Not network loss.
   std::uint64_t socket_receive_drops = 0;
   std::uint64_t socket_send_errors = 0;
+  /// How often a connection proved a jump between the two ends' clocks, as after a pause that a
+  /// virtual machine's clock omits. Datagrams of that moment may have been delivered late.
+  std::uint64_t clock_steps = 0;
   /// The peers that a gateway now holds below their demand, because it is short of CPU time.
   std::uint64_t throttled_connections = 0;
   /// How long the oldest log record has been waiting for the disk.

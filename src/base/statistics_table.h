@@ -54,10 +54,11 @@ void visit_path_statistics(auto visit, auto&... structs) {
 }
 
 void visit_endpoint_statistics(auto visit, auto&... structs) {
-  static_assert(count_members<Statistics>() == 12);
+  static_assert(count_members<Statistics>() == 13);
   MPDGRAM_ROW(connections_established, counter, "Completed handshakes.");
   MPDGRAM_ROW(socket_receive_drops, counter, "Packets dropped at a full receive buffer.");
   MPDGRAM_ROW(socket_send_errors, counter, "Packets that the kernel refused to send.");
+  MPDGRAM_ROW(clock_steps, counter, "Proven jumps between this clock and a peer's.");
   MPDGRAM_ROW(throttled_connections, gauge, "Peers that are limited for lack of CPU time.");
   MPDGRAM_ROW(log_failed_commits, counter, "Log commits that did not reach the disk.");
   MPDGRAM_ROW(gateway_list_version, maximum, "The version of the published or learned list.");

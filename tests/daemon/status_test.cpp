@@ -142,6 +142,11 @@ TEST_F(StatusTest, ReportsSlowDiskStalledWorkerAndOverflow) {
                           HasSubstr("the kernel dropped 12 packets")));
 }
 
+TEST_F(StatusTest, ReportsClockStep) {
+  latest.totals.clock_steps = 1;
+  EXPECT_THAT(get_report().problems, ElementsAre(HasSubstr("clock or a peer's has omitted")));
+}
+
 TEST_F(StatusTest, SummaryCountsRobotsThatTableOmits) {
   add_robot("r1").connection.paths[0].status = PathStatus::failed;
   add_robot("r2").connection.paths[0].status = PathStatus::failed;

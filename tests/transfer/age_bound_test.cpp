@@ -170,6 +170,85 @@ TEST(AgeBoundTest, WallClockIsIgnoredWithoutStatedError) {
   }
 }
 
+/// The parameters: whether the robot or the gateway is paused, for how many milliseconds, and
+/// whether both state a clock error.
+class OmittedPauseTest : public testing::TestWithParam<std::tuple<bool, int, bool>>,
+                         public TransferPair {
+ protected:
+  OmittedPauseTest()
+      : TransferPair({.policy = std::get<2>(GetParam()) ? kStatedErrorPolicy : TransportPolicy{}}) {
+  }
+
+  void offer_duplex_load(Duration duration) {
+    for (const TrueTime end = now + duration; now < end;) {
+      send_batch(gateway, {.payload_size = 100});
+      offer_load(robot, 5ms);
+    }
+  }
+
+  /// Pauses a host whose clocks, like those of a migrating virtual machine, omit that time.
+  void pause_host() {
+    Host& host = get_peer(get_running_host());
+    host.is_suspended = true;
+    for (int step = 0; step < std::get<1>(GetParam()) / 5; ++step) {
+      host.clock.origin -= 5ms;
+      host.clock.wall_clock_error -= 5ms;
+      offer_load(get_peer(host), 5ms);
+    }
+    host.is_suspended = false;
+  }
+
+  void expect_true_deadlines() {
+    should_check_age = true;
+    EXPECT_GE(measure_usable_lifetime_ms(*this, get_running_host()), 130);
+    // The paused host takes the step for a spike of the delay, and refuses sends for a while.
+    offer_duplex_load(1s);
+    for (Host* host : {&robot, &gateway}) {
+      EXPECT_GE(measure_delivery_ratio(*host, 1s), 0.99);
+      EXPECT_GE(measure_usable_lifetime_ms(*this, *host), 130);
+    }
+  }
+
+  Host& get_running_host() { return std::get<0>(GetParam()) ? gateway : robot; }
+};
+
+INSTANTIATE_TEST_SUITE_P(Pauses, OmittedPauseTest,
+                         testing::Combine(testing::Bool(), testing::Values(40, 300, 3000),
+                                          testing::Bool()));
+
+TEST_P(OmittedPauseTest, BusyConnectionKeepsDeadlinesAfterOneRoundTrip) {
+  offer_duplex_load(2s);
+  should_check_age = false;
+  pause_host();
+  offer_duplex_load(70ms);
+  EXPECT_EQ(get_running_host().context.clock_step_count, 1U);
+  advance_time(kDefaultLifetime);
+  expect_true_deadlines();
+  EXPECT_EQ(robot.context.clock_step_count, 1U);
+  EXPECT_EQ(gateway.context.clock_step_count, 1U);
+}
+
+TEST_P(OmittedPauseTest, IdleConnectionKeepsDeadlinesAfterOneKeepalive) {
+  advance_time(2s);
+  should_check_age = false;
+  pause_host();
+  advance_time(500ms);
+  expect_true_deadlines();
+}
+
+TEST_P(DriftTest, JitterAndSuspensionAreNoClockSteps) {
+  set_delay(0, 0ms);
+  robot.links[1].jitter = gateway.links[1].jitter = 30ms;
+  for (Host* host : {&robot, &gateway}) {
+    offer_load(*host, 5s);
+    host->is_suspended = true;
+    offer_load(get_peer(*host), 1s);
+    host->is_suspended = false;
+    advance_time(1min);
+  }
+  EXPECT_EQ(robot.context.clock_step_count + gateway.context.clock_step_count, 0U);
+}
+
 TEST(StatedClockErrorTest, BoundCostsOnlyTheStatedErrors) {
   for (const double drift_ppm : {-500, 0, 500}) {
     TransferPair pair{{.policy = kStatedErrorPolicy,

@@ -138,7 +138,7 @@ class BasicCore : public Interface {
   }
 
   [[nodiscard]] Statistics get_statistics(TimePoint now) const override {
-    Statistics statistics = context_.totals;
+    Statistics statistics = get_finished_totals();
     sessions_.collect_statistics(now, statistics);
     return statistics;
   }
@@ -166,7 +166,11 @@ class BasicCore : public Interface {
   }
   [[nodiscard]] RingQueue<Event>& get_events() { return context_.endpoint.events; }
   /// Returns everything except the counters of the sessions that have not finished.
-  [[nodiscard]] const Statistics& get_finished_totals() const { return context_.totals; }
+  [[nodiscard]] Statistics get_finished_totals() const {
+    Statistics totals = context_.totals;
+    totals.clock_steps = context_.endpoint.clock_step_count;
+    return totals;
+  }
   [[nodiscard]] DatagramCounters& get_counters() { return context_.totals.datagrams; }
   [[nodiscard]] const ActiveSessionCount& get_active_session_count() const {
     return *context_.active_session_count;

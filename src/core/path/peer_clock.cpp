@@ -5,6 +5,12 @@ namespace {
 
 /// Keeps the arithmetic on PeerTime from overflowing, whatever timestamps a peer sends.
 constexpr Duration kMaxOffset = Duration::max() / 16;
+/// Covers the rounding of timestamps, and the conversion of the kernel's arrival times.
+constexpr Duration kStepTolerance = std::chrono::milliseconds{1};
+
+Duration compute_offset(TimePoint local_time, PeerTime peer_time) {
+  return std::clamp(estimation::subtract_clocks(peer_time, local_time), -kMaxOffset, kMaxOffset);
+}
 
 }  // namespace
 
@@ -17,24 +23,62 @@ PeerTime PeerClock::expand_peer_timestamp(TimePoint now, wire::Timestamp timesta
   return time;
 }
 
-void PeerClock::add_sample(TimePoint now, PeerTime time) {
-  if (!has_sample() || time > get_lower_bound(now)) {
-    sample_time_ = now;
-    offset_ = std::min(estimation::subtract_clocks(time, now), kMaxOffset);
+bool PeerClock::add_sample(TimePoint now, PeerTime time) {
+  if (has_sample() && time <= get_proven_lower_bound(now)) {
+    return false;
   }
+  if (exceeds_upper_bound(now, time)) {
+    restart_estimate(now, time);
+    return true;
+  }
+  sample_time_ = now;
+  offset_ = compute_offset(now, time);
+  return false;
+}
+
+bool PeerClock::add_acknowledgement(TimePoint now, TimePoint send_time, PeerTime arrival_time,
+                                    PeerTime report_time) {
+  if (send_time <= step_time_) {
+    return false;
+  }
+  if (get_proven_lower_bound(send_time) > arrival_time + kStepTolerance) {
+    restart_estimate(now, report_time);
+    return true;
+  }
+  if (!upper_sample_ || arrival_time < upper_sample_->get_upper_bound(send_time)) {
+    upper_sample_ = {send_time, compute_offset(send_time, arrival_time)};
+  }
+  return false;
 }
 
 void PeerClock::add_wall_clock_sample(TimePoint now, PeerTime send_time, Duration transit_time,
                                       Duration rtt) {
-  const Sample sample{now, estimation::subtract_clocks(send_time + transit_time, now)};
-  wall_clock_sample_ = transit_time <= rtt ? std::optional{sample} : std::nullopt;
+  const PeerTime time = send_time + transit_time;
+  wall_clock_sample_.reset();
+  if (transit_time <= rtt && !exceeds_upper_bound(now, time)) {
+    wall_clock_sample_ = {now, estimation::subtract_clocks(time, now)};
+  }
 }
 
 PeerTime PeerClock::get_lower_bound(TimePoint local_time) const {
-  const PeerTime bound =
-      Sample{sample_time_, offset_.value_or(Duration::zero())}.get_lower_bound(local_time);
+  const PeerTime bound = get_proven_lower_bound(local_time);
   return wall_clock_sample_ ? std::max(bound, wall_clock_sample_->get_lower_bound(local_time))
                             : bound;
+}
+
+PeerTime PeerClock::get_proven_lower_bound(TimePoint local_time) const {
+  return Sample{sample_time_, offset_.value_or(Duration::zero())}.get_lower_bound(local_time);
+}
+
+bool PeerClock::exceeds_upper_bound(TimePoint now, PeerTime time) const {
+  return upper_sample_ && time > upper_sample_->get_upper_bound(now) + kStepTolerance;
+}
+
+void PeerClock::restart_estimate(TimePoint now, PeerTime time) {
+  step_time_ = sample_time_ = now;
+  offset_ = compute_offset(now, time);
+  upper_sample_.reset();
+  wall_clock_sample_.reset();
 }
 
 Duration PeerClock::Sample::get_max_drift(TimePoint local_time) const {

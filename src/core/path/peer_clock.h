@@ -33,6 +33,9 @@ template <typename Time>
 /// When a packet with the peer's timestamp T has arrived, the peer's clock reads at least T. The
 /// sender of a datagram converts its deadline with that bound, and the receiver compares the result
 /// with its own clock. A deadline is thus early by the smallest reverse delay, and never late.
+///
+/// Each acknowledgement gives an upper bound too. Bounds that contradict each other prove a step,
+/// such as a pause that a virtual machine's clock omits, and only the newer one is then kept.
 class PeerClock {
  public:
   /// The largest difference between the two clocks' rates for which the bound holds.
@@ -40,8 +43,13 @@ class PeerClock {
 
   /// Unwraps a timestamp that the peer took shortly before `now`.
   [[nodiscard]] PeerTime expand_peer_timestamp(TimePoint now, wire::Timestamp timestamp);
-  /// Records that the peer's clock reads at least `time` at `now`.
-  void add_sample(TimePoint now, PeerTime time);
+  /// Records that the peer's clock reads at least `time` at `now`. Returns true if that proves a
+  /// step.
+  bool add_sample(TimePoint now, PeerTime time);
+  /// Records that the packet sent at `send_time` had arrived by `arrival_time`, according to a
+  /// report that the peer sent at `report_time`. Returns true if that proves a step.
+  bool add_acknowledgement(TimePoint now, TimePoint send_time, PeerTime arrival_time,
+                           PeerTime report_time);
   /// Records that, by the two wall clocks and their stated errors, the packet sent at `send_time`
   /// took at least `transit_time`. That is no proof, so only the latest sample counts, and only if
   /// the `rtt` of the packet's path allows it.
@@ -59,11 +67,22 @@ class PeerClock {
     [[nodiscard]] PeerTime get_lower_bound(TimePoint local_time) const {
       return estimation::to_peer_time(local_time, offset - get_max_drift(local_time));
     }
+    [[nodiscard]] PeerTime get_upper_bound(TimePoint local_time) const {
+      return estimation::to_peer_time(local_time, offset + get_max_drift(local_time));
+    }
   };
+
+  [[nodiscard]] PeerTime get_proven_lower_bound(TimePoint local_time) const;
+  [[nodiscard]] bool exceeds_upper_bound(TimePoint now, PeerTime time) const;
+  /// Discards all samples except that the peer's clock reads at least `time` at `now`.
+  void restart_estimate(TimePoint now, PeerTime time);
 
   TimePoint sample_time_ = kDistantPast;
   /// The peer's clock less the local one. Until the first sample, only good enough for unwrapping.
   std::optional<Duration> offset_;
+  std::optional<Sample> upper_sample_;
+  /// When the latest step was proven. A packet that was sent earlier may precede the step.
+  TimePoint step_time_ = kDistantPast;
   std::optional<Sample> wall_clock_sample_;
 };
 

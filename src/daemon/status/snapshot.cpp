@@ -41,6 +41,9 @@ SnapshotHistory::SnapshotHistory(Snapshot first)
 
 void SnapshotHistory::add_snapshot(Snapshot snapshot) {
   track_removed_paths(*window_.latest, snapshot);
+  if (snapshot.totals.clock_steps > window_.latest->totals.clock_steps) {
+    log_message(LogLevel::warning, "{}", kClockStepText);
+  }
   window_.latest = std::make_shared<const Snapshot>(std::move(snapshot));
   if (window_.latest->time >= next_baseline_->time + kBaselineInterval) {
     window_.baseline = std::exchange(next_baseline_, window_.latest);

@@ -212,6 +212,7 @@ void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
   report_if(report.snapshot_age > kMaxHealthySnapshotAge,
             "a worker is stalled, and its statistics are {} s old", report.snapshot_age / 1s);
 
+  report_if(totals.clock_steps > baseline.clock_steps, "clock: {}", kClockStepText);
   report_if(totals.throttled_connections > 0,
             "overload: {} peers are throttled for lack of CPU time", totals.throttled_connections);
   const auto overflow_count = totals.socket_receive_drops - baseline.socket_receive_drops;

@@ -313,4 +313,5 @@ class mpdgram_statistics(ctypes.Structure):
         ("unconnected_path_count", ctypes.c_size_t),
         ("gateway_list_version", ctypes.c_uint64),
         ("throttled_connections", ctypes.c_uint64),
+        ("clock_steps", ctypes.c_uint64),
     ]

@@ -89,6 +89,7 @@ class Statistics:
     connections: list[ConnectionStatistics]
     unconnected_paths: list[PathStatistics]
     gateway_list_version: int
+    clock_steps: int
 
 
 def _decode_member(source: Any, name: str, field_type: Any) -> object:
