@@ -212,6 +212,25 @@ TEST_F(ClientSessionTest, WritableFollowsDelayedRefusalAndLossOfTheDaemon) {
   EXPECT_EQ(get_last_event(), EventDetail{Writable{}});
 }
 
+TEST_F(ClientSessionTest, WritablePrecedesResetWhileOwnSocketIsFull) {
+  AttachedClient& client = attach_client();
+  client.session.flush(now);
+  client.read_output();
+  const std::array<Payload, 1> batch{payload};
+  SendId send_id = 0;
+  while (client.link.send_batch(kDefaultPeer, send_id++, batch, {}) != RefusalReason::would_block) {
+    ASSERT_LT(send_id, 10'000U);
+  }
+  client.session.write_event({.detail = Reset{}});
+  client.session.flush(now);
+  client.link.exchange_messages();
+  std::vector<EventDetail> details;
+  while (const auto event = client.state.poll_event()) {
+    details.push_back(event->detail);
+  }
+  EXPECT_EQ(details, (std::vector<EventDetail>{Writable{}, Reset{}}));
+}
+
 TEST_F(ClientSessionTest, SecondSubscriptionEndsSession) {
   ClientSession& session = attach_client().session;
   EXPECT_FALSE(session.set_subscription({}));

@@ -169,6 +169,12 @@ void WorkerLink::await_writable(Route& route) {
   }
 }
 
+void WorkerLink::clear_writable_deadline(Route& route) {
+  if (std::exchange(route.writable_deadline, kNever) != kNever && --blocked_route_count_ == 0) {
+    next_timeout_ = kNever;
+  }
+}
+
 void WorkerLink::handle_timeout(TimePoint now) {
   if (now < next_timeout_) {
     return;
@@ -184,11 +190,13 @@ void WorkerLink::handle_timeout(TimePoint now) {
 
 void WorkerLink::add_event(Route& route, Event event) {
   if (std::holds_alternative<Reset>(event.detail)) {
+    if (route.writable_deadline != kNever) {  // The worker knows nothing of a full socket.
+      clear_writable_deadline(route);
+      state_.add_event({event.peer, event.epoch, Writable{}});
+    }
     route.connections.erase(event.epoch);
   } else if (std::holds_alternative<Writable>(event.detail)) {
-    if (std::exchange(route.writable_deadline, kNever) != kNever && --blocked_route_count_ == 0) {
-      next_timeout_ = kNever;
-    }
+    clear_writable_deadline(route);
   } else if (const auto* change = std::get_if<LeaseChange>(&event.detail)) {
     route.is_leased = !change->operator_name.empty();
   }

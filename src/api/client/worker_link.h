@@ -78,6 +78,7 @@ class WorkerLink {
   /// Breaks the link, and returns null, if the worker has not announced `worker_peer`.
   [[nodiscard]] Route* find_route(PeerId worker_peer);
   void await_writable(Route& route);
+  void clear_writable_deadline(Route& route);
   void add_event(Route& route, Event event);
   /// Adds the events for `detail`, a range of SendId values, with the application's tokens.
   template <typename Detail>

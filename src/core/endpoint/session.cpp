@@ -463,8 +463,8 @@ void Session::update_downlink_hold(TimePoint now) {
   }
 }
 
-void Session::request_writable(TimePoint now) {
-  writable_deadline_ = std::min(writable_deadline_, now + kMoveWritableTimeout);
+void Session::request_writable(TimePoint now, TimePoint due_time) {
+  writable_deadline_ = std::min({writable_deadline_, due_time, now + kMoveWritableTimeout});
 }
 
 void Session::emit_due_writable() {

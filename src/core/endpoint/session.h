@@ -134,8 +134,8 @@ class Session {
   [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
                                                         Batch batch, const SendOptions& options);
   /// Notes that a move has refused a batch as would_block. The Writable event follows with
-  /// emit_due_writable, after 1 s, or before the Reset.
-  void request_writable(TimePoint now);
+  /// emit_due_writable, at `due_time`, after 1 s, or before the Reset.
+  void request_writable(TimePoint now, TimePoint due_time = kNever);
   void emit_due_writable();
   /// Robot only: tells the gateway, after the queued datagrams, that no more will follow.
   void leave() { is_leaving_ = true; }

@@ -176,6 +176,7 @@ void Connector::stop(TimePoint now) {
   change_cause(now, SearchCause::none);
   permanent_standby_.abort_session(now);
   handover_.finish(now);
+  handover_.get_uplink_hold().clear();
 }
 
 TimePoint Connector::get_next_timeout() const {
@@ -186,7 +187,7 @@ TimePoint Connector::get_next_timeout() const {
 }
 
 bool Connector::is_moving(TimePoint now) const {
-  return handover_.is_holding_uplink() || (cause_ == SearchCause::silence && standby_id_) ||
+  return handover_.get_uplink_hold().is_active() || (cause_ == SearchCause::silence && standby_id_) ||
          permanent_standby_.is_answering() || now >= hold_.start_time;
 }
 

@@ -26,26 +26,18 @@ Duration compute_jitter_margin(TimePoint now, const connection::Connection& conn
 
 }  // namespace
 
-void Handover::record_batch(TimePoint now, const SendOptions& options) {
-  TimePoint& deadline = channel_deadlines_[options.channel];
-  deadline = std::max(deadline, options.capture_time.value_or(now) + options.lifetime);
-}
-
 void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   old_id_ = old_id;
   new_id_ = new_id;
-  has_closed_old_session_ = false;
+  is_finished_ = false;
   probe_time_ = kNever;
   const endpoint::Session& old_session = *sessions_.find_session(old_id);
   const connection::Connection& old_connection = old_session.get_connection();
   const auto permission = old_connection.get_departure_permission().value_or(wire::MoveTiming{});
-  uplink_end_time_ = old_session.get_latest_send_deadline();
-  old_channel_deadlines_ = channel_deadlines_;
-  const Duration flush_time = old_connection.get_transfer().estimate_flush_time(now, 0);
-  flush_time_ = now + std::min(flush_time, old_connection.get_rtt_range().max);
-  report_time_ = now + flush_time + compute_jitter_margin(now, old_connection) + kNoticeMargin +
-                 permission.settlement_time;
-  exempt_mask_ = permission.relay_only_mask;
+  uplink_hold_.add_predecessor(now, old_session,
+                               now + old_connection.get_transfer().estimate_flush_time(now, 0) +
+                                   compute_jitter_margin(now, old_connection) + kNoticeMargin +
+                                   permission.settlement_time);
   old_rate_ = old_connection.get_transfer().get_send_rate(now);
   downlink_end_time_ = now + kDownlinkOverlap + kMaxLifetime;
   sessions_.modify_session(now, new_id, [&](endpoint::Session& session) {
@@ -88,34 +80,16 @@ wire::DownlinkHold Handover::plan_downlink(TimePoint now,
 }
 
 void Handover::update_state(TimePoint now) {
-  if (!is_active()) {
+  uplink_hold_.update_state(now);
+  if (is_finished_) {
     return;
   }
   const endpoint::Session* old_session = sessions_.find_session(old_id_);
   const endpoint::Session* new_session = sessions_.find_session(new_id_);
-  if (old_session == nullptr || new_session == nullptr) {
-    // A gateway that was left as silent may only have stalled, and then still delivers.
-    if (new_session == nullptr || !has_closed_old_session_ || now >= uplink_end_time_) {
-      finish(now);
-    }
-    return;
-  }
-  const std::uint16_t unsettled_mask =
-      old_session->get_connection().get_peer_phase().unsettled_mask;
-  if (now >= uplink_end_time_ || (old_session->is_flushed() && unsettled_mask == 0)) {
-    release_uplink(now);
-  } else if (old_session->is_flushed() && (exempt_mask_ | unsettled_mask) != UINT16_MAX) {
-    exempt_mask_ |= static_cast<std::uint16_t>(~unsettled_mask);
-    sessions_.modify_session(now, new_id_,
-                             [](endpoint::Session& session) { session.emit_due_writable(); });
-  }
-  if (has_closed_old_session_) {
-    return;
-  }
-  if (is_holding_uplink() && has_old_gateway_failed(now, *old_session, *new_session)) {
-    has_closed_old_session_ = true;
-    close_old_session(now);
-  } else if (!is_holding_uplink() && !old_session->is_reachable()) {
+  if (old_session == nullptr || new_session == nullptr ||
+      (uplink_hold_.is_active() && has_old_gateway_failed(now, *old_session, *new_session))) {
+    finish(now);
+  } else if (!uplink_hold_.is_active() && !old_session->is_reachable()) {
     // A silent gateway reports no outcome. The close of an incomplete move tests whether it has
     // failed.
     if (!old_session->is_move_incomplete()) {
@@ -164,19 +138,10 @@ void Handover::update_downlink(TimePoint now, const endpoint::Session& old_sessi
   }
 }
 
-void Handover::release_uplink(TimePoint now) {
-  if (std::exchange(uplink_end_time_, kNever) != kNever) {
-    sessions_.modify_session(now, new_id_,
-                             [](endpoint::Session& session) { session.emit_due_writable(); });
-  }
-}
-
 void Handover::finish(TimePoint now) {
-  release_uplink(now);
-  close_old_session(now);
-}
-
-void Handover::close_old_session(TimePoint now) {
+  if (std::exchange(is_finished_, true)) {
+    return;
+  }
   if (downlink_end_time_ != kNever) {
     switch_downlink(now);
   }

@@ -74,25 +74,25 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
 
   SendResult send_batch(TimePoint now, Batch batch, const SendOptions& options) override {
     prefetch_after_sleep(now);
-    if (!connector_.is_moving(now) || connector_.get_handover().is_exempt(options.channel) ||
+    if (!connector_.is_moving(now) || get_uplink_hold().is_exempt(options.channel) ||
         send::validate_batch(now, batch, options)) {
       const SendResult result = send_to(now, destination_, batch, options);
       if (result) {
-        connector_.get_handover().record_batch(now, options);
+        get_uplink_hold().record_batch(now, options);
       }
       return result;
     }
     const SendId first_send_id = destination_.allocate_send_ids(batch.size());
-    if (const Handover& handover = connector_.get_handover(); handover.is_holding_uplink()) {
-      const TimePoint release_time =
-          std::max(now, handover.predict_release_time(now, options.channel));
+    if (get_uplink_hold().is_active()) {
+      const Handover& handover = connector_.get_handover();
+      const TimePoint release_time = get_uplink_hold().predict_release_time(now, options.channel);
       if (!held_.can_admit(now, batch, options, release_time + handover.get_transit_time(),
                            handover.get_old_rate())) {
-        get_sessions().modify_session(
-            now, destination_.connection_id,
-            [&](endpoint::Session& session) { session.request_writable(now); });
-        offer_batch(now, destination_, first_send_id, batch, options, RefusalReason::would_block);
-        return tl::unexpected{Refusal{RefusalReason::would_block, first_send_id}};
+        const RefusalReason reason = request_writable(now, options.channel)
+                                         ? RefusalReason::would_block
+                                         : RefusalReason::not_connected;
+        offer_batch(now, destination_, first_send_id, batch, options, reason);
+        return tl::unexpected{Refusal{reason, first_send_id}};
       }
       admitted_end_ = destination_.next_send_id;
     }
@@ -233,6 +233,20 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     return get_sessions().find_session(destination_.connection_id);
   }
 
+  [[nodiscard]] UplinkHold& get_uplink_hold() { return connector_.get_handover().get_uplink_hold(); }
+  [[nodiscard]] const UplinkHold& get_uplink_hold() const {
+    return connector_.get_handover().get_uplink_hold();
+  }
+
+  /// Schedules a Writable event for the release of `channel`. Returns false without a connection.
+  bool request_writable(TimePoint now, ChannelId channel) {
+    const TimePoint release_time = get_uplink_hold().get_release_time(channel);
+    return get_sessions().modify_session(
+        now, destination_.connection_id, [&](endpoint::Session& session) {
+          session.request_writable(now, release_time > now ? release_time : kNever);
+        });
+  }
+
   /// An input after a sleep starts with a cold cache. With a warm one, prefetching only costs time.
   void prefetch_after_sleep(TimePoint now) {
     if (now < std::exchange(input_time_, now) + kMinSleepTime) {
@@ -270,11 +284,11 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
 
   [[nodiscard]] auto make_release_time_getter() const {
     return
-        [this](ChannelId channel) { return connector_.get_handover().get_release_time(channel); };
+        [this](ChannelId channel) { return get_uplink_hold().get_release_time(channel); };
   }
 
   [[nodiscard]] TimePoint get_next_release_time() const {
-    return connector_.get_handover().is_holding_uplink()
+    return get_uplink_hold().is_active()
                ? held_.find_earliest_release_time(make_release_time_getter())
                : held_.get_earliest_deadline() - get_transit_time();
   }
@@ -282,7 +296,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   /// In a planned move, a batch waits until it can overtake nothing. In any other move, it waits
   /// for as long as its lifetime allows.
   [[nodiscard]] std::optional<HeldBatch> pop_held_batch(TimePoint now) {
-    if (connector_.get_handover().is_holding_uplink()) {
+    if (get_uplink_hold().is_active()) {
       return held_.pop_released_batch(now, make_release_time_getter());
     }
     return held_.pop_due_batch(connector_.is_moving(now) ? now + get_transit_time() : kNever);
@@ -308,6 +322,12 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
 
   void stop_connecting(TimePoint now) {
     begin_closing();
+    release_batches(now);
+    // The remaining batches of a planned move could overtake earlier ones.
+    while (const auto held =
+               get_uplink_hold().is_active() ? held_.pop_due_batch(kNever) : std::nullopt) {
+      offer_held_batch(now, *held, RefusalReason::not_connected);
+    }
     connector_.stop(now);
     release_batches(now);
   }
@@ -320,7 +340,8 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     }
   }
 
-  void offer_held_batch(TimePoint now, const HeldBatch& held) {
+  void offer_held_batch(TimePoint now, const HeldBatch& held,
+                        std::optional<RefusalReason> refusal = std::nullopt) {
     if (held.first_send_id < admitted_end_) {
       get_sessions().modify_session(
           now, destination_.connection_id, [&](endpoint::Session& session) {
@@ -329,14 +350,14 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     }
     const std::vector<Payload> batch{held.payloads.begin(), held.payloads.end()};
     if (const auto reason =
-            offer_batch(now, destination_, held.first_send_id, batch, held.options)) {
+            offer_batch(now, destination_, held.first_send_id, batch, held.options, refusal)) {
       push_event(OutcomeReport{.first_send_id = held.first_send_id,
                                .count = batch.size(),
                                .outcome = Outcome::refused,
                                .refusal_reason = *reason,
                                .first_token = held.options.token});
     } else {
-      connector_.get_handover().record_batch(now, held.options);
+      get_uplink_hold().record_batch(now, held.options);
     }
   }
 
