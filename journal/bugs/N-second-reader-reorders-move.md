@@ -26,6 +26,24 @@ One sample for all channels could measure only the first channel of each burst, 
 
 A move holds the uplink for the slowest reader instead of the fastest, so a slow recorder can cause refusals.
 A model that tested the first version found that a stopped or slow second reader then made the prompt one lose accepted datagrams: 50 per 23 moves beside a stopped UDP socket, and none before.
-So a channel that another reader has confirmed is not held after the report, and a second reader's read time counts only up to 90 ms (`StoppedSecondSocketDoesNotHoldChannel`).
-A slower second reader still sees a move out of order, which `MoveKeepsOrderForVerySlowSecondReader` shows as an expected failure.
+So a second reader's read time counts only up to 90 ms (`StoppedSecondSocketDoesNotHoldChannel`).
 Each datagram takes one more call into the core.
+
+## A slower second reader
+
+It still saw a move out of order, because a channel that another reader had confirmed was not held after the report. There were three choices:
+
+| Rule | Prompt reader | Slow reader |
+| --- | --- | --- |
+| Release the channel | Loses nothing | Reads out of order |
+| Hold the channel | Loses or is refused up to a lifetime of traffic | Reads everything in order |
+| Withdraw the slow reader's copies | Loses nothing | Gets a gap, and reads in order |
+
+The core now holds a channel for every unread copy, and names the waiting robots to the daemon, which withdraws the confirmed copies. So the order does not depend on the
+withdrawal (`MoveWaitsForSecondReaderWhoseCopiesCannotBeWithdrawn`), and only the slow reader pays (`MoveKeepsOrderForVerySlowSecondReader`, `VerySlowSecondReaderCostsPromptOneNothing`).
+
+## Across channels
+
+A paused application with two channels can read the new gateway's datagram of one before the old gateway's last of the other. Sends have no order across channels, so this is the only
+order that changes, and the guarantee now says so. Preventing it takes one of two things while a channel's only reader is paused. Holding all channels lets a stopped recorder with 2 s
+lifetimes interrupt control for 2 s. Withdrawing the only copy loses accepted datagrams that are on time.

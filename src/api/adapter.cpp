@@ -230,6 +230,7 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
     }
   }
   [[nodiscard]] bool has_left(PeerId robot) const override { return get_core().has_left(robot); }
+  std::set<PeerId> take_waiting_robots() override { return get_core().take_waiting_robots(); }
   [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
     return get_core().has_queued_datagrams(robot);
   }

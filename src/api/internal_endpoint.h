@@ -2,6 +2,8 @@
 
 // What the daemons need of a Robot or a Gateway beyond the public API.
 
+#include <set>
+
 #include "base/channel_set.h"
 #include "base/disposition.h"
 #include "base/downlink_source.h"
@@ -84,6 +86,9 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   [[nodiscard]] virtual bool may_have_previous_downlink(PeerId robot) const = 0;
   /// Returns true once the last datagram of a robot that has moved away was taken or given up.
   [[nodiscard]] virtual bool has_left(PeerId robot) const = 0;
+  /// Returns the robots that have moved away, and hold a channel for a slow application although
+  /// another reader has confirmed its datagrams. Withdrawing those copies ends the hold.
+  [[nodiscard]] virtual std::set<PeerId> take_waiting_robots() = 0;
   /// Returns true if datagrams to `robot` wait for transmission.
   [[nodiscard]] virtual bool has_queued_datagrams(PeerId robot) const = 0;
   /// Both apply to the current connection of `robot`, if it has one. The robot gets a ReadChannels

@@ -187,6 +187,36 @@ TEST_F(ClientSessionTest, DatagramDiscardedAtResetDoesNotHoldItsClaim) {
   EXPECT_FALSE(client.session.is_waiting());
 }
 
+TEST_F(ClientSessionTest, WithdrawnCopyOfConfirmedDatagramIsReleasedAndBecomesGap) {
+  struct Receiver : api::ForwardingReceiver {
+    std::optional<TakenDatagram> take_datagram() override { return std::nullopt; }
+    void settle_datagram(const DeliveryId& /*id*/, Disposition /*disposition*/) override {}
+    void release_datagram(const DeliveryId& id, endpoint::ReadResult /*result*/) override {
+      released_sequences.push_back(id.sequence);
+    }
+    std::vector<SequenceNumber> released_sequences;
+  } receiver;
+  AttachedClient& client = attach_client();
+  for (const SequenceNumber sequence : {0, 1}) {
+    const api::Receipt receipt{receiver, {.sequence = sequence}};
+    client.session.write_delivery({.sequence = sequence, .deadline = now + 1h, .receipt = receipt});
+    if (sequence == 0) {
+      receipt.confirm();
+    }
+  }
+  client.session.flush(now);
+  client.session.withdraw_confirmed_copies({PeerId{7}});
+  EXPECT_THAT(receiver.released_sequences, testing::IsEmpty());
+  client.session.withdraw_confirmed_copies({kOnlyPeer});
+  EXPECT_THAT(receiver.released_sequences, testing::ElementsAre(0));
+
+  client.link.exchange_messages();
+  EXPECT_EQ(client.state.receive_datagram().value_or(Datagram{}).sequence, 1U);
+  client.read_output();
+  EXPECT_EQ(client.report_counts, (std::map<std::uint64_t, int>{{0, 1}}));
+  clients.clear();
+}
+
 TEST_F(ClientSessionTest, WritableFollowsDelayedRefusalAndLossOfTheDaemon) {
   AttachedClient& client = attach_client();
   const auto get_last_event = [&] {

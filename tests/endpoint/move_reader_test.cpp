@@ -94,6 +94,10 @@ class MoveReaderTest : public testing::Test, public api::ForwardingReceiver {
         }
       }
     }
+    if (!old_gateway->get_core().take_waiting_robots().empty() && withdraws_copies) {
+      withdrawn_count += std::erase_if(
+          receipts, [](const auto& entry) { return !entry.second.second.is_pending(); });
+    }
     while (!receipts.empty() && receipts.begin()->first <= fleet.get_time()) {
       const auto& [reader, receipt] = receipts.begin()->second;
       if (reader.kind == ReaderKind::client) {
@@ -144,6 +148,8 @@ class MoveReaderTest : public testing::Test, public api::ForwardingReceiver {
   TestRobot& robot = fleet.robots[0];
   TestGateway* old_gateway = nullptr;
   TimePoint stop_time;
+  bool withdraws_copies = true;
+  std::size_t withdrawn_count = 0;
   std::map<ChannelId, ChannelResult> results;
   std::multimap<TimePoint, std::pair<Reader, api::Receipt>> receipts;  ///< By their end.
 };
@@ -152,6 +158,7 @@ TEST_F(MoveReaderTest, MoveWaitsForSlowerOfTwoReaders) {
   run_drain({{.channel = 4}}, {{4}, {4, ReaderKind::client, 70ms}});
   EXPECT_GT(results[4].first_new_take_time, results[4].last_old_read_time);
   EXPECT_EQ(results[4].lost_count, 0);
+  EXPECT_EQ(withdrawn_count, 0U);
 }
 
 TEST_F(MoveReaderTest, VerySlowSecondReaderCostsPromptOneNothing) {
@@ -161,9 +168,14 @@ TEST_F(MoveReaderTest, VerySlowSecondReaderCostsPromptOneNothing) {
 
 TEST_F(MoveReaderTest, MoveKeepsOrderForVerySlowSecondReader) {
   run_drain({{.channel = 4}}, {{4}, {4, ReaderKind::client, 140ms}});
-  expect_known_issue("A planned move reorders a channel for a slow second reader",
-                     results[4].first_new_take_time > results[4].last_old_read_time,
-                     "the new gateway delivered before the last read");
+  EXPECT_GT(results[4].first_new_take_time, results[4].last_old_read_time);
+}
+
+TEST_F(MoveReaderTest, MoveWaitsForSecondReaderWhoseCopiesCannotBeWithdrawn) {
+  withdraws_copies = false;
+  run_drain({{.channel = 4, .lifetime = 1s}}, {{4}, {4, ReaderKind::client, 400ms}});
+  EXPECT_GT(results[4].first_new_take_time, results[4].last_old_read_time);
+  EXPECT_EQ(results[4].lost_count, 0);
 }
 
 TEST_F(MoveReaderTest, MoveKeepsOrderAcrossChannelsOfSlowReader) {

@@ -171,6 +171,7 @@ class BasicCore : public Interface {
     totals.clock_steps = context_.endpoint.clock_step_count;
     return totals;
   }
+  [[nodiscard]] std::set<PeerId>& get_waiting_peers() { return context_.waiting_peers; }
   [[nodiscard]] DatagramCounters& get_counters() { return context_.totals.datagrams; }
   [[nodiscard]] const ActiveSessionCount& get_active_session_count() const {
     return *context_.active_session_count;

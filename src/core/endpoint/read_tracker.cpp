@@ -5,7 +5,7 @@
 namespace mpdgram::endpoint {
 namespace {
 
-/// A move does not wait for a second reader with a longer read time.
+/// A move withdraws the copies of a second reader with a longer read time instead of waiting.
 constexpr Duration kMaxSecondReadTime = std::chrono::milliseconds{90};
 
 }  // namespace
@@ -47,7 +47,7 @@ void ReadTracker::end_sample(TimePoint now, Channel& channel, SequenceNumber seq
 }
 
 bool ReadTracker::is_pending(ChannelId id, const Channel& channel) const {
-  // A reader that misses its datagrams must not hold a channel that another reader confirms.
+  // A reader that misses its datagrams is not waited for if another reader confirms them.
   return !relay_only_channels_[id] && channel.unreleased_count > 0 &&
          (channel.latest_result == ReadResult::read || channel.unsettled_count > 0);
 }
@@ -55,11 +55,16 @@ bool ReadTracker::is_pending(ChannelId id, const Channel& channel) const {
 std::uint16_t ReadTracker::get_pending_mask() const {
   unsigned mask = 0;
   for (const auto& [id, channel] : channels_) {
-    // A second reader that exceeds its read time must not hold what another one has confirmed.
-    const bool is_held = is_pending(id, channel) && channel.unsettled_count > 0;
+    const bool is_held = !relay_only_channels_[id] && channel.unreleased_count > 0;
     mask |= is_held ? wire::MoveTiming::get_channel_bit(id) : 0;
   }
   return static_cast<std::uint16_t>(mask);
+}
+
+bool ReadTracker::has_confirmed_copies() const {
+  return std::ranges::any_of(channels_, [](const auto& entry) {
+    return entry.second.unreleased_count > entry.second.unsettled_count;
+  });
 }
 
 bool ReadTracker::awaits_applications() const {

@@ -26,6 +26,8 @@ class ReadTracker {
 
   /// Returns the value for PhaseNotice::unsettled_mask.
   [[nodiscard]] std::uint16_t get_pending_mask() const;
+  /// Returns true if an application may still read a datagram that another reader has confirmed.
+  [[nodiscard]] bool has_confirmed_copies() const;
   /// Returns true if a channel is pending whose latest released datagram an application has read.
   [[nodiscard]] bool awaits_applications() const;
   /// Returns the longest recent time from a datagram's take to its last read.

@@ -378,6 +378,9 @@ void Session::report_flush(TimePoint now) {
   has_reported_flush_ = true;
   flush_report_deadline_ = kNever;
   phase_.announce_phase(now, wire::Phase::flushed, {}, reads_.get_pending_mask());
+  if (reads_.has_confirmed_copies()) {
+    context_.waiting_peers.insert(peer_);
+  }
 }
 
 void Session::update_downlink_phase(TimePoint now) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/downlink_source.h"
 #include "base/software_version.h"
@@ -26,6 +27,7 @@ struct SessionContext {
   /// Everything except the counters of the sessions that have not finished.
   Statistics totals;
   std::shared_ptr<ActiveSessionCount> active_session_count;
+  std::set<PeerId> waiting_peers;  ///< See api::InternalGateway::take_waiting_robots.
 };
 
 /// The result of a handshake.

@@ -127,6 +127,8 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     return session != nullptr && session->has_taken_last_datagram();
   }
 
+  std::set<PeerId> take_waiting_robots() override { return std::exchange(get_waiting_peers(), {}); }
+
   [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
     const endpoint::Session* session =
         get_sessions().find_session(robots_[robot].destination.connection_id);

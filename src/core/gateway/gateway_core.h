@@ -55,6 +55,7 @@ class GatewayCore : public endpoint::EndpointCore {
   /// Returns false if nothing has changed.
   virtual bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels) = 0;
   [[nodiscard]] virtual bool has_left(PeerId robot) const = 0;
+  [[nodiscard]] virtual std::set<PeerId> take_waiting_robots() = 0;
   /// Returns true if datagrams to `robot` wait for transmission.
   [[nodiscard]] virtual bool has_queued_datagrams(PeerId robot) const = 0;
   virtual void set_downlink_source(TimePoint now, PeerId robot, DownlinkSource source) = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string_view>
 
 #include "base/channel_set.h"
@@ -39,6 +40,9 @@ class ApplicationPort {
   virtual void handle_event(const Event& event, std::string_view peer_name) = 0;
   /// See TransmissionObserver. kNoSequence withdraws the position of a datagram that was refused.
   virtual void record_transmission(SendToken /*token*/, const DatagramPosition& /*position*/) {}
+  /// Makes gaps of the unread datagrams of `peers` that another reader has confirmed, because a
+  /// planned move waits for them.
+  virtual void withdraw_confirmed_copies(const std::set<PeerId>& /*peers*/) {}
   /// Ends a run of write_delivery and handle_event calls.
   virtual void flush() = 0;
   /// Releases the resources of a peer that is no longer connected. It may connect again.

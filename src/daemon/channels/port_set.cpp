@@ -83,6 +83,12 @@ SendId PortSet::record_transmission(SendToken token, const DatagramPosition& pos
   return make_logged_send_id(token, send_id);
 }
 
+void PortSet::withdraw_confirmed_copies(const std::set<PeerId>& peers) {
+  for (const auto& port : ports_) {
+    port->withdraw_confirmed_copies(peers);
+  }
+}
+
 void PortSet::flush() {
   for (const auto& port : ports_) {
     port->flush();

@@ -31,6 +31,7 @@ class PortSet {
   /// See ApplicationPort.
   [[nodiscard]] std::uint64_t get_reader_version() const;
   void publish_new_readers();
+  void withdraw_confirmed_copies(const std::set<PeerId>& peers);
   [[nodiscard]] ChannelReadiness check_readiness();
   void prefetch_peers(std::span<const PeerId> peers) const;
   /// Passes `delivery` to each port that has its channel, or counts a drop if there is none.

@@ -145,6 +145,12 @@ class ClientPort final : public ApplicationPort {
     }
   }
 
+  void withdraw_confirmed_copies(const std::set<PeerId>& peers) override {
+    for (auto& [client, session] : sessions_) {
+      session.withdraw_confirmed_copies(peers);
+    }
+  }
+
   void flush() override {
     const TimePoint now = io::read_host_time();
     bool is_waiting = false;

@@ -128,6 +128,16 @@ void ClientSession::write_reply(const ipc::DaemonMessage& message) {
   write_due_time_ = kDistantPast;
 }
 
+void ClientSession::withdraw_confirmed_copies(const std::set<PeerId>& peers) {
+  for (std::size_t index = 0; index < open_claims_.size(); ++index) {
+    if (OpenClaim& claim = open_claims_[index];
+        !claim.receipt.is_pending() && peers.contains(claim.peer)) {
+      claims_.release_claim(first_open_claim_ + index);
+      claim.receipt = {};
+    }
+  }
+}
+
 void ClientSession::flush(TimePoint now) {
   if (now < write_due_time_) {
     return;

@@ -73,6 +73,8 @@ class ClientSession {
   void write_event(const Event& event);
   void write_reply(const ipc::DaemonMessage& message);
   void await_writable(PeerId peer) { blocked_peers_.insert(peer); }
+  /// See ApplicationPort.
+  void withdraw_confirmed_copies(const std::set<PeerId>& peers);
   /// If a write is due, sends what was written, and settles the datagrams that the client has taken
   /// or has missed.
   void flush(TimePoint now);

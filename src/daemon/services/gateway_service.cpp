@@ -80,6 +80,9 @@ void GatewayService::handle_readable(std::uint64_t token) {
         *gateway_, [this](const Delivery& delivery) { handle_delivery(delivery); },
         [this](const Event& event) { handle_event(event); });
     relay_.send_notices();
+    if (const std::set<PeerId> robots = gateway_->take_waiting_robots(); !robots.empty()) {
+      ports_.withdraw_confirmed_copies(robots);
+    }
     ports_.flush();
   } else if (token == kMailboxToken) {
     relay_.handle_messages(bus_.get_own_mailbox().take_messages());

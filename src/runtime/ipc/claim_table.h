@@ -31,7 +31,7 @@ class ClaimTable {
   [[nodiscard]] bool take_claim(ClaimNumber number) {
     return get_slot(number).compare_exchange_strong(number, kTaken);
   }
-  /// For the client, which will not take the claim. Later claims then need not wait for its expiry.
+  /// Revokes the claim unless it is taken. Later claims then need not wait for its expiry.
   void release_claim(ClaimNumber number) {
     get_slot(number).compare_exchange_strong(number, kRevoked);
   }
