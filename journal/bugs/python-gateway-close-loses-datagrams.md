@@ -15,7 +15,10 @@ had `is_planned_move`. The outcomes were `unknown`. `SIGKILL` lost 10, and `star
 
 ## Fix
 
-Open. Nothing can deliver to an application that has stopped receiving, so only the flag and the length of the loss can improve. These were considered, and none was built:
+Nothing can deliver to an application that has stopped receiving, so the flag must tell the truth. The old gateway states the fact already: it reports the end of the uplink once
+the last datagram was taken. A `Reset` without that report, and with an `unknown` outcome since the move, now lacks `is_planned_move`. This covers every language's library gateway.
+
+These were rejected:
 
 - `close` could receive and discard. That would confirm datagrams that no application took.
 - It could abort a gateway. That drops the queued downlink and its outcomes, which programs for 0.3.0 expect `close` to complete, and ends the drain of one whose other thread still receives.
@@ -23,4 +26,8 @@ Open. Nothing can deliver to an application that has stopped receiving, so only 
 
 ## Test
 
-`test_close_of_a_gateway_is_lossless_or_unplanned`, an expected failure.
+`UnreadDrainTest`.
+
+## Cost
+
+The datagrams are still lost, as `unknown`. A gateway that wants them calls `start_shutdown`, and receives until `is_closed`.

@@ -130,7 +130,8 @@ TEST_F(UplinkHoldTest, WritableFollowsAtReleaseOfRefusedChannel) {
   TimePoint refusal_time = kNever;
   for (int step = 0; step < 10 && refusal_time == kNever; ++step) {
     fleet.run_for(10ms);
-    if (const auto result = send_datagram({.channel = kControl.channel, .lifetime = 50ms}); !result) {
+    if (const auto result = send_datagram({.channel = kControl.channel, .lifetime = 50ms});
+        !result) {
       ASSERT_EQ(result.error().reason, RefusalReason::would_block);
       refusal_time = fleet.get_time();
     }
@@ -140,6 +141,23 @@ TEST_F(UplinkHoldTest, WritableFollowsAtReleaseOfRefusedChannel) {
   ASSERT_FALSE(events.empty());
   EXPECT_GT(events.back().time, refusal_time);
   EXPECT_TRUE(send_datagram({.channel = kControl.channel, .lifetime = 50ms}));
+}
+
+TEST(UnreadDrainTest, MoveIsUnplannedIfClosingGatewayNoLongerReceives) {
+  for (const bool is_reading : {true, false}) {
+    TestFleet fleet{{.gateway_count = 2}};
+    fleet.start_all();
+    fleet.start_traffic(10ms);
+    fleet.run_for(1s);
+    TestGateway& gateway = fleet.gateways[fleet.robots[0].get_gateway_index()];
+    gateway.is_reading = is_reading;
+    gateway.core->close(fleet.get_time());
+    fleet.flush_node(gateway);
+    fleet.run_for(5s);
+    const auto resets = fleet.robots[0].find_events<Reset>();
+    ASSERT_EQ(resets.size(), 1U);
+    EXPECT_EQ(resets[0].value, (Reset{ResetReason::drained, is_reading}));
+  }
 }
 
 }  // namespace

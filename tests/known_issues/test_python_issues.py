@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
@@ -33,36 +32,6 @@ def test_long_cleanup_can_follow_the_handler_of_a_task_group(link: Link) -> None
         asyncio.run(run_block())
     assert "start" in steps
     check_promise("end" in steps, "the cleanup was cancelled")
-
-
-@known_issue("A Python gateway's `close` loses what arrives during its drain")
-def test_close_of_a_gateway_is_lossless_or_unplanned(tmp_path: Path) -> None:
-    with contextlib.closing(LoopbackPair(tmp_path)) as pair:
-        contacts = []
-        for index in range(2):
-            key = mpdgram.PrivateKey.generate()
-            pair.open_gateway(private_key=key, state_directory=tmp_path / f"gateway-{index}")
-            contacts.append(mpdgram.GatewayAddress.parse(
-                f"{key.derive_public_key()}@{pair.gateway.get_listen_address()}"))
-        pair.open_robot(gateways=contacts)
-
-        def send_payload() -> None:
-            try_send(pair.robot.send, b"payload")
-            time.sleep(0.01)
-
-        gateway = pair.drive_until(
-            lambda: send_payload() or next(filter(pair.datagrams.get, pair.endpoints), None))
-        pair.endpoints.remove(gateway)
-        events = pair.events[pair.robot]
-        events.clear()
-        with ThreadPoolExecutor() as executor:
-            closure = executor.submit(gateway.close)
-            pair.drive_until(lambda: send_payload() or closure.done())
-        reset = pair.wait_for_event(pair.robot, mpdgram.Reset)
-    lost_count = sum(event.count for event in events if isinstance(event, mpdgram.OutcomeReport)
-                     and event.outcome == mpdgram.Outcome.UNKNOWN)
-    check_promise(lost_count == 0 or not reset.is_planned_move,
-                  f"a planned move lost {lost_count} datagrams")
 
 
 @known_issue("An unread datagram keeps `AsyncDriver` polling")

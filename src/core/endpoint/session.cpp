@@ -525,7 +525,12 @@ void Session::finish(TimePoint now, ResetReason reason) {
     write_last_records(now);
     ++context_.totals.resets[static_cast<std::size_t>(reason)];
     emit_due_writable();
-    push_event(Reset{reason, (is_leaving_ && !has_gateway_failed) || has_peer_left()});
+    // A gateway whose application has stopped receiving never reports the end of the uplink.
+    const bool has_lost_uplink =
+        !is_flushed() &&
+        connection_.get_transfer().get_counters().unknown > departure_unknown_count_;
+    push_event(
+        Reset{reason, (is_leaving_ && !has_gateway_failed && !has_lost_uplink) || has_peer_left()});
   }
 }
 

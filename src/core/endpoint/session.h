@@ -140,7 +140,10 @@ class Session {
   void request_writable(TimePoint now, TimePoint due_time = kNever);
   void emit_due_writable();
   /// Robot only: tells the gateway, after the queued datagrams, that no more will follow.
-  void leave() { is_leaving_ = true; }
+  void leave() {
+    is_leaving_ = true;
+    departure_unknown_count_ = connection_.get_transfer().get_counters().unknown;
+  }
   /// Robot only: returns true after `leave` until the gateway has named the last datagram of its
   /// downlink. Its failure until then can lose datagrams that no Gap reports.
   [[nodiscard]] bool is_move_incomplete() const { return is_leaving_ && !is_downlink_ending_; }
@@ -236,6 +239,7 @@ class Session {
   TimePoint writable_deadline_ = kNever;  ///< kNever unless a Writable event is due.
   /// When the report of Phase::flushed stops waiting for the applications, or kNever.
   TimePoint flush_report_deadline_ = kNever;
+  std::uint64_t departure_unknown_count_ = 0;  ///< The unknown outcomes before `leave`.
   ReadTracker reads_;
   PhaseAnnouncer phase_{connection_};
   PhaseAnnouncer downlink_phase_{connection_};

@@ -187,8 +187,9 @@ TimePoint Connector::get_next_timeout() const {
 }
 
 bool Connector::is_moving(TimePoint now) const {
-  return handover_.get_uplink_hold().is_active() || (cause_ == SearchCause::silence && standby_id_) ||
-         permanent_standby_.is_answering() || now >= hold_.start_time;
+  return handover_.get_uplink_hold().is_active() ||
+         (cause_ == SearchCause::silence && standby_id_) || permanent_standby_.is_answering() ||
+         now >= hold_.start_time;
 }
 
 bool Connector::is_search_unanswered(TimePoint now) const {

@@ -32,7 +32,8 @@ class Handover {
   [[nodiscard]] SendRate get_old_rate() const { return old_rate_; }
   [[nodiscard]] bool is_active() const { return get_next_timeout() != kNever; }
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min({uplink_hold_.get_next_timeout(), overlap_end_time_, downlink_end_time_, failure_time_});
+    return std::min(
+        {uplink_hold_.get_next_timeout(), overlap_end_time_, downlink_end_time_, failure_time_});
   }
 
  private:

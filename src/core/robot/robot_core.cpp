@@ -233,7 +233,9 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     return get_sessions().find_session(destination_.connection_id);
   }
 
-  [[nodiscard]] UplinkHold& get_uplink_hold() { return connector_.get_handover().get_uplink_hold(); }
+  [[nodiscard]] UplinkHold& get_uplink_hold() {
+    return connector_.get_handover().get_uplink_hold();
+  }
   [[nodiscard]] const UplinkHold& get_uplink_hold() const {
     return connector_.get_handover().get_uplink_hold();
   }
@@ -283,8 +285,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   }
 
   [[nodiscard]] auto make_release_time_getter() const {
-    return
-        [this](ChannelId channel) { return get_uplink_hold().get_release_time(channel); };
+    return [this](ChannelId channel) { return get_uplink_hold().get_release_time(channel); };
   }
 
   [[nodiscard]] TimePoint get_next_release_time() const {

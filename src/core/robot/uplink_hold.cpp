@@ -52,8 +52,9 @@ TimePoint UplinkHold::get_release_time(ChannelId channel) const {
 TimePoint UplinkHold::predict_release_time(TimePoint now, ChannelId channel) const {
   TimePoint time = now;
   for (const Predecessor& predecessor : predecessors_) {
-    time = std::max(time, std::min(predecessor.get_release_time(channel),
-                                   now < predecessor.report_time ? predecessor.report_time : kNever));
+    time =
+        std::max(time, std::min(predecessor.get_release_time(channel),
+                                now < predecessor.report_time ? predecessor.report_time : kNever));
   }
   return time;
 }

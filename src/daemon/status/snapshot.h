@@ -19,7 +19,8 @@
 namespace mpdgram::daemon {
 
 inline constexpr std::string_view kClockStepText =
-    "this host's clock or a peer's has omitted some time, as that of a paused virtual machine does; "
+    "this host's clock or a peer's has omitted some time, as that of a paused virtual machine "
+    "does; "
     "datagrams of that moment may have been delivered late";
 
 /// The outcomes of the applications' datagrams, without those of a takeover's control messages.
