@@ -131,6 +131,27 @@ def test_first_start_resolves_name_despite_dead_default_route(network, deploymen
     deployment.exchange_datagrams()
 
 
+def test_first_start_repeats_truncated_answer_over_tcp(
+        network: Network, deployment: Deployment, name_server: NameServer) -> None:
+    name_server.truncates_answers = True
+    network.attach_modems()
+    network.modems[0].drop_packets("")
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
+    deployment.exchange_datagrams()
+
+
+def test_lookups_continue_after_refused_tcp_connection(
+        network: Network, deployment: Deployment, name_server: NameServer) -> None:
+    name_server.truncates_answers = True
+    name_server.close_tcp_port()
+    network.attach_modems()
+    network.modems[0].drop_packets("")
+    deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
+    wait_until(lambda: len(name_server.clients) > 2, "the robot has repeated its two queries")
+    name_server.truncates_answers = False
+    deployment.exchange_datagrams()
+
+
 def test_first_start_accepts_answer_after_next_lookup_has_begun(network, deployment, name_server):
     name_server.delay_s = 3
     network.attach_modems()

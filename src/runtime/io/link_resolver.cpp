@@ -2,6 +2,7 @@
 
 #include <ares.h>
 #include <net/if.h>
+#include <poll.h>
 
 #include <array>
 #include <charconv>
@@ -82,12 +83,11 @@ Result<std::unique_ptr<LinkResolver>> LinkResolver::open(const LinkResolverOptio
       .timeout = static_cast<int>(std::chrono::milliseconds{kLinkLookupTimeout}.count()),
       .tries = 1,
       .sock_state_cb =
-          [](void* self, int descriptor, int is_readable, int /*is_writable*/) {
-            static_cast<LinkResolver*>(self)->update_polling(descriptor, is_readable != 0);
+          [](void* self, int descriptor, int is_readable, int is_writable) {
+            static_cast<LinkResolver*>(self)->update_polling(
+                descriptor, is_readable != 0 || is_writable != 0, is_writable != 0);
           },
       .sock_state_cb_data = resolver.get()};
-  // A truncated answer has enough addresses, so TCP is not needed.
-  channel_options.flags = ARES_FLAG_IGNTC;
   ares_channel& channel = resolver->channel_;
   int status = ares_init_options(
       &channel, &channel_options,
@@ -125,17 +125,21 @@ void LinkResolver::start_lookup(const HostPort& name, AddressFamily family,
 void LinkResolver::receive_answers() {
   // c-ares closes a socket after its last answer, which changes `descriptors_`.
   for (const int descriptor : std::set{descriptors_}) {
-    ares_process_fd(channel_, descriptor, ARES_SOCKET_BAD);
+    // A TCP socket, which repeats a query after a truncated answer, is writable once connected.
+    pollfd request{.fd = descriptor, .events = POLLOUT};
+    const bool is_writable = ::poll(&request, 1, 0) > 0 && request.revents == POLLOUT;
+    ares_process_fd(channel_, descriptor, is_writable ? descriptor : ARES_SOCKET_BAD);
   }
 }
 
-void LinkResolver::update_polling(int descriptor, bool is_open) {
-  if (!is_open) {
-    descriptors_.erase(descriptor);
+void LinkResolver::update_polling(int descriptor, bool is_open, bool has_output) {
+  if (descriptors_.erase(descriptor) > 0) {
     poller_.remove_descriptor(descriptor);
-  } else if (descriptors_.insert(descriptor).second) {
+  }
+  if (is_open) {
+    descriptors_.insert(descriptor);
     // After a failure, the answer waits for the caller's next receive_answers.
-    static_cast<void>(poller_.add_descriptor(descriptor, 0));
+    static_cast<void>(poller_.add_descriptor(descriptor, 0, has_output));
   }
 }
 

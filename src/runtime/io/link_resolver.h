@@ -36,8 +36,9 @@ struct LinkResolverOptions {
   SocketAddress source;  ///< Unspecified: any. The port is ignored.
 };
 
-/// Queries one name server over one link, without blocking. It sends each query once: to retry,
-/// replace the resolver, which also changes the source port.
+/// Queries one name server over one link, without blocking. It sends each query once, and again
+/// over TCP if the answer is truncated. To retry, replace the resolver, which also changes the
+/// source port.
 class LinkResolver {
  public:
   using AnswerHandler = std::function<void(std::vector<SocketAddress>)>;
@@ -57,7 +58,7 @@ class LinkResolver {
  private:
   explicit LinkResolver(Poller& poller) : poller_(poller) {}
 
-  void update_polling(int descriptor, bool is_open);
+  void update_polling(int descriptor, bool is_open, bool has_output);
 
   Poller& poller_;
   std::set<int> descriptors_;

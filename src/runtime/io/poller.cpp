@@ -26,8 +26,9 @@ Result<Poller> Poller::open() {
       .map([](FileDescriptor descriptor) { return Poller{std::move(descriptor)}; });
 }
 
-Result<void> Poller::add_descriptor(int descriptor, std::uint64_t token) {
-  epoll_event event{.events = EPOLLIN, .data = {.u64 = token}};
+Result<void> Poller::add_descriptor(int descriptor, std::uint64_t token, bool reports_writable) {
+  epoll_event event{.events = reports_writable ? EPOLLIN | EPOLLOUT : std::uint32_t{EPOLLIN},
+                    .data = {.u64 = token}};
   if (epoll_ctl(descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
     return make_system_error("cannot add a descriptor to an epoll instance");
   }

@@ -55,7 +55,9 @@ class Poller {
   /// The descriptor is readable while any added descriptor is.
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
 
-  [[nodiscard]] Result<void> add_descriptor(int descriptor, std::uint64_t token);
+  /// If `reports_writable`, `descriptor` also counts as readable while it is writable.
+  [[nodiscard]] Result<void> add_descriptor(int descriptor, std::uint64_t token,
+                                            bool reports_writable = false);
   void remove_descriptor(int descriptor);
   /// Like add_descriptor, for a descriptor that is closed while the poller is still in use.
   [[nodiscard]] Result<PollerRegistration> register_descriptor(int descriptor, std::uint64_t token);
