@@ -358,6 +358,43 @@ def test_path_uses_route_in_port_selected_table(network, deployment):
     deployment.exchange_datagrams()
 
 
+@pytest.mark.parametrize(
+    "family, source, host",
+    [("-4", "192.168.8.50/24", GATEWAY_IPV4), ("-6", "fd00:8::50/64", f"[{GATEWAY_IPV6}]")],
+)
+def test_path_uses_route_in_dscp_selected_table(
+        network: Network, deployment: Deployment, family: str, source: str, host: str) -> None:
+    modem = network.modems[0]
+    modem.attach_device(address=source, has_route=False)
+    network.robot.run_script(
+        "for device in all wwan0; do echo 0 > /proc/sys/net/ipv4/conf/$device/rp_filter; done",
+        f"ip {family} route add default via {modem.router} dev wwan0 table 7",
+        f"ip {family} rule add tos 0x10 table 7",
+    )
+    deployment.start_daemons(PRIMARY, host=host, listen="[::]", robot_arguments=["--dscp=4"])
+    deployment.exchange_datagrams()
+
+
+def test_duplicate_address_is_no_source_despite_nonlocal_bind(network: Network,
+                                                              deployment: Deployment) -> None:
+    modem = network.modems[0]
+    modem.attach_device(address="fd00:8::50/64 nodad")
+    modem.run_script("ip address add fd00:8::51/64 nodad dev lan")
+    network.robot.run_script(
+        "echo 1 > /proc/sys/net/ipv6/ip_nonlocal_bind",
+        "echo 1 > /proc/sys/net/ipv6/conf/wwan0/accept_dad",
+        "ip address add fd00:8::51/64 dev wwan0",
+        "nft 'add table inet audit; add chain inet audit output { type filter hook output "
+        "priority 0; }; add rule inet audit output ip6 saddr fd00:8::51 udp dport 7000 counter'",
+    )
+    wait_until(lambda: "dadfailed" in network.robot.run_script("ip address"), "DAD has failed")
+    deployment.start_daemons(PRIMARY, "name=bound,bind=fd00:8::51", host=f"[{GATEWAY_IPV6}]",
+                             listen="[::]")
+    deployment.exchange_datagrams()
+    assert get_paths(deployment.robot)["bound"]["status"] == "link_down"
+    assert "counter packets 0 " in network.robot.run_script("nft list table inet audit")
+
+
 def test_ipv6_path_uses_deprecated_address_of_its_own_device(network, deployment):
     network.modems[0].attach_device(address="fd00:8::50/64 preferred_lft 0")
     network.modems[1].attach_device(address="2001:db8:9::51/64", has_route=False)

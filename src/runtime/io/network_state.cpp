@@ -70,7 +70,10 @@ int add_address(const nlmsghdr* message, void* table) {
   const nlattr* local = find_attribute<ifaddrmsg>(*message, IFA_LOCAL);
   local = local != nullptr ? local : find_attribute<ifaddrmsg>(*message, IFA_ADDRESS);
   const bool is_ipv6 = header.ifa_family == AF_INET6 && header.ifa_scope != RT_SCOPE_LINK;
-  if (local != nullptr && (is_ipv6 || header.ifa_family == AF_INET)) {
+  // A duplicate address stays tentative. An optimistic one (RFC 4429) is tentative, but usable.
+  const bool is_usable =
+      (header.ifa_flags & (IFA_F_TENTATIVE | IFA_F_OPTIMISTIC)) != IFA_F_TENTATIVE;
+  if (local != nullptr && is_usable && (is_ipv6 || header.ifa_family == AF_INET)) {
     const SocketAddress address =
         read_address(*local, is_ipv6 ? AddressFamily::ipv6 : AddressFamily::ipv4);
     static_cast<AddressTable*>(table)->insert(
@@ -113,7 +116,8 @@ void write_route_request(nlmsghdr& request, const RouteQuery& query) {
     mnl_attr_put(&request, RTA_SRC, address_size, query.source.ip.data());
   }
   mnl_attr_put_u32(&request, RTA_OIF, query.interface_index);
-  // Routing rules can select by these.
+  // Routing rules can select by these. The kernel adds the caller's user, and no socket has a mark.
+  route.rtm_tos = to_traffic_class(query.dscp);
   mnl_attr_put_u8(&request, RTA_IP_PROTO, IPPROTO_UDP);
   mnl_attr_put_u16(&request, RTA_SPORT, htons(query.source.port));
   mnl_attr_put_u16(&request, RTA_DPORT, htons(query.destination.port));
@@ -157,7 +161,16 @@ Result<std::vector<Interface>> list_interfaces() {
 
 bool is_local_address(SocketAddress address) {
   address.port = 0;
-  return UdpSocket::open({.local_address = address}).has_value();
+  const bool can_bind = UdpSocket::open({.local_address = address}).has_value();
+  if (!can_bind || is_wildcard(address) || is_loopback(address)) {
+    return can_bind;
+  }
+  // With ip_nonlocal_bind, any address can be bound. Only a usable one has a local route.
+  MessageBuffer buffer{};
+  const nlmsghdr* const answer = query_route({.destination = address}, buffer);
+  return answer == nullptr ||
+         (answer->nlmsg_type == RTM_NEWROUTE &&
+          static_cast<const rtmsg*>(mnl_nlmsg_get_payload(answer))->rtm_type == RTN_LOCAL);
 }
 
 bool has_route(const RouteQuery& query) {

@@ -19,20 +19,22 @@ struct Interface {
   unsigned index = 0;
   bool is_running = false;  ///< Administratively up, and with a carrier.
   std::size_t mtu = kMaxMtu;
-  /// Except link-local IPv6 addresses. Deprecated ones are last.
+  /// Except link-local IPv6 addresses, and those that have not passed duplicate address detection.
+  /// Deprecated ones are last.
   std::vector<SocketAddress> addresses;
 };
 
 /// Returns the interfaces, sorted by name.
 [[nodiscard]] Result<std::vector<Interface>> list_interfaces();
 
-/// Returns true if a socket can be bound to the IP address of `address`.
+/// Returns true if a socket can be bound to the IP address of `address`, and receive there.
 [[nodiscard]] bool is_local_address(SocketAddress address);
 
 struct RouteQuery {
   SocketAddress destination;
   SocketAddress source;          ///< A wildcard: any.
   unsigned interface_index = 0;  ///< 0: any.
+  std::uint8_t dscp = 0;
 };
 
 /// Returns false if the kernel finds no route. A successful send does not prove that it has one: on

@@ -29,8 +29,6 @@ constexpr std::size_t kErrorControlSize = 256;
 /// Holds the control messages of all SegmentOptions.
 constexpr std::size_t kSendControlSize =
     CMSG_SPACE(sizeof(in6_pktinfo)) + 2 * CMSG_SPACE(sizeof(std::uint32_t));
-/// The DSCP is the upper six bits of the TOS or Traffic Class field.
-constexpr unsigned kDscpShift = 2;
 
 struct SocketOption {
   int level;
@@ -52,12 +50,12 @@ std::vector<SocketOption> list_options(const UdpSocketOptions& options) {
       {SOL_SOCKET, SO_REUSEPORT, static_cast<int>(options.reuses_port)},
       {SOL_SOCKET, SO_REUSEADDR, static_cast<int>(options.reuses_address)},
       {SOL_SOCKET, SO_TIMESTAMPNS, static_cast<int>(options.has_timestamps)},
-      {IPPROTO_IP, IP_TOS, options.dscp << kDscpShift},
+      {IPPROTO_IP, IP_TOS, to_traffic_class(options.dscp)},
       {IPPROTO_IP, IP_MTU_DISCOVER,
        options.allows_fragmentation ? IP_PMTUDISC_WANT : IP_PMTUDISC_PROBE}};
   if (is_ipv6) {
     list.push_back({IPPROTO_IPV6, IPV6_V6ONLY, 0});
-    list.push_back({IPPROTO_IPV6, IPV6_TCLASS, options.dscp << kDscpShift});
+    list.push_back({IPPROTO_IPV6, IPV6_TCLASS, to_traffic_class(options.dscp)});
     list.push_back({IPPROTO_IPV6, IPV6_RECVPKTINFO, reports_destination});
     list.push_back({IPPROTO_IPV6, IPV6_MTU_DISCOVER,
                     options.allows_fragmentation ? IPV6_PMTUDISC_WANT : IPV6_PMTUDISC_PROBE});

@@ -12,6 +12,11 @@
 
 namespace mpdgram::io {
 
+/// Returns the TOS or Traffic Class field, whose upper six bits are the DSCP.
+[[nodiscard]] constexpr std::uint8_t to_traffic_class(std::uint8_t dscp) {
+  return static_cast<std::uint8_t>(dscp << 2U);
+}
+
 struct UdpSocketOptions {
   /// Port 0 selects a free port. [::] carries IPv4 too. Unspecified means 0.0.0.0.
   SocketAddress local_address;

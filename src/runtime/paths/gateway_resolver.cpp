@@ -148,11 +148,15 @@ void GatewayResolver::start_lookups(TimePoint now, const PathBinding& binding,
     const auto& address = std::get<SocketAddress>(entry.first);
     return std::ranges::count(name_servers, address, &io::NameServer::address) == 0;
   });
+  // A resolver's sockets have neither the path's port nor its DSCP.
+  PathBinding query_binding = binding;
+  query_binding.address.port = 0;
   for (const auto& [name_server, scope] : name_servers) {
     const std::string& device = binding.device.empty() ? scope : binding.device;
     // The kernel chooses the link-local source of a query that has a scope.
-    const auto sources = scope.empty() ? list_source_addresses(binding, name_server, network)
-                                       : std::vector{SocketAddress{}};
+    const auto sources = scope.empty()
+                             ? list_source_addresses(query_binding, name_server, 0, network)
+                             : std::vector{SocketAddress{}};
     if (sources.empty() || (!scope.empty() && scope != device)) {
       continue;
     }

@@ -76,6 +76,22 @@ Result<PathSelector> make_path_selector(const PathConfig& path,
   return selector;
 }
 
+io::RouteQuery make_route_query(const PathBinding& binding, const SocketAddress& destination,
+                                SocketAddress source, std::uint8_t dscp) {
+  source.port = binding.address.port;
+  return {destination, source, binding.interface_index, dscp};
+}
+
+bool has_bind_address(const PathBinding& binding, const NetworkView& network) {
+  SocketAddress address = binding.address;
+  address.port = 0;
+  const auto has_address = [&](const io::Interface& interface) {
+    return std::ranges::count(interface.addresses, address) > 0;
+  };
+  return address.family == AddressFamily::unspecified ||
+         std::ranges::any_of(network.interfaces, has_address) || network.is_local_address(address);
+}
+
 DiscoveredPath examine_path(const PathSelector& selector, const PathBinding& binding,
                             const io::Interface& interface, const NetworkView& network) {
   DiscoveredPath path{.properties = {.name = binding.path_name,
@@ -87,15 +103,13 @@ DiscoveredPath examine_path(const PathSelector& selector, const PathBinding& bin
                                      .mtu = interface.mtu},
                       .destinations = selector.destinations};
   path.properties.gateway_addresses.resize(selector.destinations.size());
-  if (!interface.is_running || interface.addresses.empty() ||
-      (binding.address.family != AddressFamily::unspecified &&
-       !network.is_local_address(binding.address))) {
+  if (!interface.is_running || interface.addresses.empty() || !has_bind_address(binding, network)) {
     return path;
   }
   path.properties.link_state = robot::LinkState::no_route;
   for (std::size_t index = 0; index < selector.destinations.size(); ++index) {
     for (const SocketAddress& destination : network.addresses.at(selector.destinations[index])) {
-      const auto sources = list_source_addresses(binding, destination, network);
+      const auto sources = list_source_addresses(binding, destination, selector.dscp, network);
       if (sources.empty()) {
         continue;
       }
@@ -105,7 +119,8 @@ DiscoveredPath examine_path(const PathSelector& selector, const PathBinding& bin
         path.routing.source_addresses[destination] = sources;
       }
       if (network.unverified_addresses.contains(destination) &&
-          network.is_on_link({destination, sources.front(), binding.interface_index})) {
+          network.is_on_link(
+              make_route_query(binding, destination, sources.front(), selector.dscp))) {
         path.routing.unverified_neighbors.insert(destination);
       }
     }
@@ -150,6 +165,7 @@ Result<std::vector<PathSelector>> make_path_selectors(const RobotConfig& config)
     if (!selector) {
       return make_error("path {}: {}", quote_text(path.name), selector.error().message);
     }
+    selector->dscp = config.policy.dscp;
     selectors.push_back(std::move(*selector));
   }
   return selectors;
@@ -157,7 +173,7 @@ Result<std::vector<PathSelector>> make_path_selectors(const RobotConfig& config)
 
 std::vector<SocketAddress> list_source_addresses(const PathBinding& binding,
                                                  const SocketAddress& destination,
-                                                 const NetworkView& network) {
+                                                 std::uint8_t dscp, const NetworkView& network) {
   if (binding.address.family != AddressFamily::unspecified &&
       binding.address.family != destination.family) {
     return {};
@@ -173,24 +189,22 @@ std::vector<SocketAddress> list_source_addresses(const PathBinding& binding,
       return {};
     }
   }
-  const auto has_route = [&](SocketAddress source) {
-    source.port = binding.address.port;
-    return network.has_route({destination, source, binding.interface_index});
+  const auto has_route = [&](const SocketAddress& source) {
+    return network.has_route(make_route_query(binding, destination, source, dscp));
   };
   const bool needs_no_rule = has_route(binding.address);
   if (sources.empty() || !is_wildcard(binding.address) ||
       (needs_no_rule && destination.family == AddressFamily::ipv4)) {
     return needs_no_rule ? std::vector{binding.address} : std::vector<SocketAddress>{};
   }
-  std::erase_if(sources, [&](const SocketAddress& source) {
-    return !(needs_no_rule || has_route(source)) || !network.is_local_address(source);
-  });
+  std::erase_if(sources,
+                [&](const SocketAddress& source) { return !needs_no_rule && !has_route(source); });
   std::ranges::stable_partition(sources, [&](const SocketAddress& source) {
     return is_unique_local(source) == is_unique_local(destination);
   });
   if (sources.size() > 1) {
-    const auto preferred =
-        network.find_preferred_source({destination, binding.address, binding.interface_index});
+    const auto preferred = network.find_preferred_source(
+        make_route_query(binding, destination, binding.address, dscp));
     std::ranges::stable_partition(sources,
                                   [&](const SocketAddress& source) { return source == preferred; });
   }

@@ -21,6 +21,7 @@ struct PathSelector {
   SocketAddress bind_address;  ///< Unspecified: any.
   /// For each gateway, the "HOST:PORT" to send to. Empty: the path does not reach it.
   std::vector<std::string> destinations;
+  std::uint8_t dscp = 0;  ///< Of the path's sockets.
 };
 
 /// Validates the paths and the gateway addresses of `config`.
@@ -74,11 +75,13 @@ struct DiscoveredPath {
 
 using DiscoveredPaths = std::map<PathBinding, DiscoveredPath>;
 
-/// Returns the source addresses with which `binding` has a route to `destination`, best first. That
-/// is `binding.address`, unless only a routing rule for an address of its interface leads to a
-/// route, or the kernel could choose the IPv6 address of another interface.
+/// Returns the source addresses with which `binding` has a route to `destination` for packets
+/// with `dscp`, best first. That is `binding.address`, unless only a routing rule for an address of
+/// its interface leads to a route, or the kernel could choose the IPv6 address of another
+/// interface.
 [[nodiscard]] std::vector<SocketAddress> list_source_addresses(const PathBinding& binding,
                                                                const SocketAddress& destination,
+                                                               std::uint8_t dscp,
                                                                const NetworkView& network);
 
 /// Returns at least one path for each of `selectors`. A pattern skips the interfaces that another
