@@ -4,6 +4,7 @@
 #include "api/config_validation.h"
 #include "api/socket_endpoints.h"
 #include "base/error.h"
+#include "runtime/driver/openssl_check.h"
 #include "runtime/driver/socket_driver.h"
 #include "runtime/driver/system_random_source.h"
 #include "runtime/driver/worker_sockets.h"
@@ -84,7 +85,8 @@ Result<std::unique_ptr<InternalGateway>> open_worker(const GatewayConfig& config
 
 Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
     const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock) {
-  if (const auto valid = validate_durations(config); !valid) {
+  if (const auto valid = check_all(driver::check_openssl_algorithms(), validate_durations(config));
+      !valid) {
     return tl::unexpected{valid.error()};
   }
   auto sockets = io::resolve_address(config.listen).and_then([&](const SocketAddress& address) {

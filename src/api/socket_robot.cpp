@@ -3,6 +3,7 @@
 #include "api/adapter.h"
 #include "api/config_validation.h"
 #include "api/socket_endpoints.h"
+#include "runtime/driver/openssl_check.h"
 #include "runtime/driver/path_binder.h"
 #include "runtime/driver/socket_driver.h"
 #include "runtime/driver/system_random_source.h"
@@ -154,7 +155,8 @@ robot::RobotCoreConfig make_core_config(const RobotConfig& config,
 Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& config,
                                                          const io::Clock& clock,
                                                          MembershipOptions membership) {
-  if (const auto valid = validate_durations(config); !valid) {
+  if (const auto valid = check_all(driver::check_openssl_algorithms(), validate_durations(config));
+      !valid) {
     return tl::unexpected{valid.error()};
   }
   auto selectors = paths::make_path_selectors(config);

@@ -1,5 +1,7 @@
 #include <cstdio>
 #include <exception>
+#include <set>
+#include <string>
 
 #include <fmt/format.h>
 
@@ -7,6 +9,7 @@
 #include "base/redaction.h"
 #include "cli/commands.h"
 #include "daemon/common/logging.h"
+#include "runtime/driver/openssl_check.h"
 #include "runtime/io/file_descriptor.h"
 
 namespace mpdgram::cli {
@@ -31,12 +34,24 @@ std::string format_parse_error(const CLI::App* app, const CLI::Error& error) {
                                          quote_text(arguments.front()), app->help());
 }
 
+/// Ends the parsing of `app` with an error if its subcommand would abort in OpenSSL.
+void check_cryptography(const CLI::App& app) {
+  const std::set<std::string> exempt_names{"status", "reconcile", "events", "report", "exec"};
+  if (exempt_names.contains(app.get_subcommands().front()->get_name())) {
+    return;
+  }
+  if (const auto result = driver::check_openssl_algorithms(); !result) {
+    throw CLI::RuntimeError{report_error(result.error())};
+  }
+}
+
 int run_command(int argument_count, char** arguments) {
   log::set_diagnostic_handler(daemon::log_diagnostic);
   CLI::App app{"Deadline-aware multipath datagram transport", "mpdgram"};
   app.set_version_flag("--version", "mpdgram " MPDGRAM_VERSION);
   app.require_subcommand(1);
   app.failure_message(format_parse_error);
+  app.parse_complete_callback([&app] { check_cryptography(app); });
   int exit_status = kExitSuccess;
   add_keygen_command(app, exit_status);
   add_gateway_command(app, exit_status);

@@ -1,8 +1,11 @@
 """Common mistakes on the command line, and the messages that must explain them."""
 
+import json
 import subprocess
 
 import pytest
+
+from daemons import Fleet
 
 SCENARIO = 'duration_s = 1\n[[path]]\nname = "a"\n'
 
@@ -90,3 +93,58 @@ def test_restarted_daemon_replaces_its_capture(fleet):
     link.robot.start()
 
     link.robot.wait_for_log(": connected")
+
+
+def check_robot_settings(fleet: Fleet, device: str = "wwan*",
+                         host: str = "gw.test") -> "subprocess.CompletedProcess[str]":
+    gateway = json.dumps(f"{fleet.create_key('gateway').public_key}@{host}:7000")
+    path = fleet.directory / "robot.toml"
+    path.write_text(f'gateway = [{gateway}]\n[[path]]\nname = "a"\ndevice = {json.dumps(device)}\n')
+    result: subprocess.CompletedProcess[str] = fleet.run_command(
+        "robot", "--check", "--config", path, "--key", fleet.create_key("robot").path,
+        "--state-dir", fleet.directory)
+    return result
+
+
+@pytest.mark.parametrize(
+    "device", ["wwan* ", "wwan0\r", "/dev/cdc-wdm0", "eth0:1", "wwan%d", "..", "wwan\u200b0"])
+def test_check_rejects_impossible_device(fleet: Fleet, device: str) -> None:
+    result = check_robot_settings(fleet, device=device)
+    assert result.returncode == 2
+    assert "is not a name of a network interface" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "host", [" gw.test", "gw\u200b.test", "gw..test", "gw,gw2", "10.0.0.256", "[::g]", "a" * 64])
+def test_check_rejects_impossible_host(fleet: Fleet, host: str) -> None:
+    result = check_robot_settings(fleet, host=host)
+    assert result.returncode == 2
+    assert "is not an IP address or a host name" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "device, host",
+    [("wwan[[:digit:]]", "gw_1.Test."), ("eth0.10", "[fe80::1%eth0]"), ("br-lan", "1st-gw")])
+def test_check_accepts_unusual_names(fleet: Fleet, device: str, host: str) -> None:
+    assert check_robot_settings(fleet, device, host).returncode == 0
+
+
+@pytest.mark.parametrize(
+    "section", ["alg_section = rest\n[rest]\ndefault_properties = fips=yes",
+                "providers = rest\n[rest]\nbase = base\n[base]\nactivate = 1",
+                "random = rest\n[rest]\nrandom = ABSENT-DRBG"])
+def test_unusable_openssl_configuration_is_an_error(
+        fleet: Fleet, monkeypatch: pytest.MonkeyPatch, section: str) -> None:
+    key = fleet.create_key("gateway")
+    settings = ["--key", key.path, "--listen", fleet.allocate_address(), "--robots",
+                fleet.robots_path, "--state-dir", fleet.directory]
+    path = fleet.directory / "openssl.cnf"
+    path.write_text(f"openssl_conf = init\n[init]\n{section}\n")
+    monkeypatch.setenv("OPENSSL_CONF", str(path))
+
+    for arguments in (["keygen", fleet.directory / "new.key"], ["keygen", "--public", key.path],
+                      ["gateway", "--check", *settings], ["gateway", *settings]):
+        result = fleet.run_command(*arguments)
+        assert result.returncode == 2
+        assert result.stderr.startswith("mpdgram: OpenSSL does not provide ")
+    assert not (fleet.directory / "new.key").exists()

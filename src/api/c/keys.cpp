@@ -1,12 +1,14 @@
 #include "mpdgram/keys.h"
 
 #include "api/c/arguments.h"
+#include "runtime/driver/openssl_check.h"
 
 namespace mpdgram::api::c {
 extern "C" {
 
 mpdgram_status mpdgram_generate_private_key(mpdgram_private_key* key) {
   return guard_call([&] {
+    unwrap_result(driver::check_openssl_algorithms());
     *require_pointer(key, "key") = std::bit_cast<mpdgram_private_key>(generate_private_key().bytes);
   });
 }
@@ -27,6 +29,7 @@ mpdgram_status mpdgram_save_private_key(const char* path, const mpdgram_private_
 mpdgram_status mpdgram_derive_public_key(const mpdgram_private_key* private_key,
                                          mpdgram_public_key* public_key) {
   return guard_call([&] {
+    unwrap_result(driver::check_openssl_algorithms());
     const auto derived_key = derive_public_key(read_private_key(private_key, "private_key"));
     *require_pointer(public_key, "public_key") = std::bit_cast<mpdgram_public_key>(derived_key);
   });

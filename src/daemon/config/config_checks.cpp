@@ -85,20 +85,11 @@ Result<void> check_client_config(const ServiceConfig& service, const RobotConfig
       });
 }
 
-/// A host name may resolve only on the host that runs the daemon, but four numbers are none.
-Result<void> check_listen_address(const std::string& listen) {
-  return listen.find_first_not_of("0123456789.:") == std::string::npos &&
-                 std::ranges::count(listen, '.') == 3
-             ? check_all(parse_socket_address(listen))
-             : Result<void>{};
-}
-
 }  // namespace
 
 Result<void> check_config(const GatewayServiceConfig& config) {
   return check_all(endpoint::validate_private_key(config.endpoint.private_key),
-                   check_state_directory(config.endpoint.state_directory),
-                   check_listen_address(config.endpoint.listen));
+                   check_state_directory(config.endpoint.state_directory));
 }
 
 Result<void> check_config(const RobotServiceConfig& config) {

@@ -7,6 +7,7 @@
 
 #include "base/address_checks.h"
 #include "base/error.h"
+#include "base/host_name.h"
 #include "base/quote.h"
 #include "daemon/common/channel_ids.h"
 #include "runtime/io/native_address.h"
@@ -32,7 +33,7 @@ Result<std::string> validate_bind_address(std::string_view text) {
 }
 
 Result<std::string> validate_remote_address(std::string_view text) {
-  return split_host_port(text).and_then([&](const HostPort& address) -> Result<std::string> {
+  return parse_host_port(text).and_then([&](const HostPort& address) -> Result<std::string> {
     if (address.port == 0) {
       return make_error("{}: the port of a destination must not be 0", quote_text(text));
     }
@@ -173,7 +174,7 @@ Result<GatewayAddress> parse_gateway_address(std::string_view text) {
 }
 
 Result<std::string> validate_host_port(std::string_view text) {
-  return split_host_port(text).map([&](const HostPort&) { return std::string{text}; });
+  return parse_host_port(text).map([&](const HostPort&) { return std::string{text}; });
 }
 
 Result<std::string> validate_ip_address(std::string_view text) {

@@ -7,6 +7,7 @@
 
 #include "base/address_checks.h"
 #include "base/error.h"
+#include "base/host_name.h"
 #include "base/path_slot.h"
 #include "base/quote.h"
 #include "core/wire/control_options.h"
@@ -27,12 +28,30 @@ bool is_unique_local(const SocketAddress& address) {
 }
 
 Result<void> validate_destination(const std::string& destination) {
-  const auto parts = split_host_port(destination);
+  const auto parts = parse_host_port(destination);
   if (!parts) {
     return tl::unexpected{parts.error()};
   }
   if (parts->port == 0) {
     return make_error("{}: the port must not be 0", quote_text(destination));
+  }
+  return {};
+}
+
+Result<void> validate_device(const std::string& device) {
+  const bool has_brackets = device.find('[') != std::string::npos;  // As in "wwan[[:digit:]]".
+  const auto is_permitted = [&](char character) {
+    return character > ' ' && character <= '~' && character != '/' && character != '%' &&
+           (character != ':' || has_brackets);
+  };
+  if (!std::ranges::all_of(device, is_permitted) || device == "." || device == "..") {
+    return make_error(
+        "device {} is not a name of a network interface, as 'ip link' lists them: expected "
+        "printable ASCII without spaces, '/', ':' or '%'",
+        quote_text(device));
+  }
+  if (!has_brackets && std::ssize(device) - std::ranges::count(device, '*') >= IFNAMSIZ) {
+    return make_error("device {} is longer than {} characters", quote_text(device), IFNAMSIZ - 1);
   }
   return {};
 }
@@ -48,9 +67,8 @@ Result<PathSelector> make_path_selector(const PathConfig& path,
   if (path.priority > kMaxPathPriority) {
     return make_error("priority {} is not between 0 and {}", path.priority, kMaxPathPriority);
   }
-  if (!is_pattern(path.device) && path.device.size() >= IFNAMSIZ) {
-    return make_error("device {} is longer than {} characters", quote_text(path.device),
-                      IFNAMSIZ - 1);
+  if (const auto valid = validate_device(path.device); !valid) {
+    return tl::unexpected{valid.error()};
   }
   if (path.via.size() > 1 && path.via.size() != gateways.size()) {
     return make_error("via has {} relays for {} gateways; give one for all, or one for each",
