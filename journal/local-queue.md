@@ -28,8 +28,17 @@ whenever the bottleneck lies beyond the reported queue, and the kernel's count i
 
 ## The kernel's count
 
-`SIOCOUTQ` counts buffer memory, not bytes: a full packet takes 2,304 bytes. The runtime scales it by 1,300 / 2,304, which
-overstates small packets. Real daemons behind `tbf` with dips missed 1.8, 2.1 and 3.8% without it, and 0.5, 0.4 and 1.0% with it.
+`SIOCOUTQ` counts buffer memory, not bytes. Behind `tbf` on a veth device, a packet takes 832 bytes with a payload of up to 190, 1,280 with
+200 to 640, and 2,304 from 660. A GSO message of 16 x 1,300 bytes takes 21,632, but 34,112 if `tbf` splits it, and 8 x 300 takes 3,232 or 9,056.
+
+| Conversion | Estimate / IP bytes |
+| --- | --- |
+| A constant 1,300 / 2,304, as at first | 3.7 for payloads of 100 bytes, 2.2 for 300, 0.98 for 1,300, and 0.57 with GSO |
+| The sizes of the latest packets, with a model of GSO messages (not built) | Up to 2.8 times too high if the qdisc splits them, which the socket cannot see |
+| Chosen: the sizes of the latest packets, and no GSO on such a path | 1.00 for the sizes above |
+
+Other kernels have a smallest buffer of another size, and other devices another headroom, which shifts the two thresholds by some bytes.
+With the constant, real daemons behind `tbf` with dips missed 0.5, 0.4 and 1.0%, against 1.8, 2.1 and 3.8% without the count.
 
 It is off by default. A driver may keep a buffer long after it has sent the packet, and the link would then look stalled. No real
 modem was available to test that, and the call costs processor time on robots that gain nothing.

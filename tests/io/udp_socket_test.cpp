@@ -1,5 +1,6 @@
 #include "runtime/io/udp_socket.h"
 
+#include <netinet/udp.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -54,14 +55,35 @@ TEST_F(UdpSocketTest, ReportsPayloadAndSource) {
 }
 
 TEST_F(UdpSocketTest, CountsBytesUntilKernelHasSentThem) {
-  ASSERT_TRUE(sender.connect(receiver.get_local_address()));
-  payload.resize(1300);
-  // MSG_MORE makes the kernel hold the packet, as a qdisc would, and needs no privilege.
-  ASSERT_EQ(::send(sender.get_descriptor(), payload.data(), payload.size(), MSG_MORE), 1300);
-  EXPECT_NEAR(static_cast<double>(sender.estimate_unsent_bytes()), 1300, 650);
-  ASSERT_EQ(::send(sender.get_descriptor(), payload.data(), 0, 0), 0);
-  EXPECT_EQ(receive_packet(receiver).bytes.size(), payload.size());
-  EXPECT_EQ(sender.estimate_unsent_bytes(), 0);
+  for (const std::size_t size : {100, 300, 1300}) {
+    sender =
+        UdpSocket::open({.local_address = make_address("127.0.0.1"), .tracks_unsent_bytes = true})
+            .value();
+    // UDP_CORK makes the kernel hold the packet, as a qdisc would, and needs no privilege.
+    const auto set_cork = [&](int value) {
+      return setsockopt(sender.get_descriptor(), SOL_UDP, UDP_CORK, &value, sizeof(value));
+    };
+    ASSERT_EQ(set_cork(1), 0);
+    payload.resize(size);
+    send_batch.append_packet({.remote = receiver.get_local_address()}, payload);
+    ASSERT_EQ(sender.send(send_batch).packet_count, 0);
+    const auto ip_size = static_cast<double>(size + 28);
+    EXPECT_NEAR(static_cast<double>(sender.estimate_unsent_bytes()), ip_size, ip_size / 4);
+    ASSERT_EQ(set_cork(0), 0);
+    EXPECT_EQ(receive_packet(receiver).bytes.size(), payload.size());
+    EXPECT_EQ(sender.estimate_unsent_bytes(), 0);
+  }
+}
+
+TEST(SendHistoryTest, AttributesMemoryToLatestPackets) {
+  SendHistory history;
+  for (const std::size_t ip_size : {128, 1328, 1328, 328, 128}) {
+    history.add_packet(ip_size);
+  }
+  // SIOCOUTQ behind a tbf qdisc is 832, 1,280 and 2,304 for these three sizes.
+  EXPECT_EQ(history.estimate_unsent_bytes(0), 0);
+  EXPECT_EQ(history.estimate_unsent_bytes(832), 128);
+  EXPECT_EQ(history.estimate_unsent_bytes(832 + 1280 + 2304), 128 + 328 + 1328);
 }
 
 TEST_F(UdpSocketTest, IcmpErrorDuringReceiveCallKeepsAgeOfBacklog) {

@@ -90,7 +90,9 @@ Result<void> PathBinder::update_paths(TimePoint now, const paths::DiscoveredPath
 Result<void> PathBinder::open_socket(TimePoint now, const paths::PathBinding& binding,
                                      BoundPath& path) {
   path.socket_open_time = now;
-  return io::UdpSocket::open(make_socket_options(binding, kRobotSendBufferSize, dscp_))
+  io::UdpSocketOptions options = make_socket_options(binding, kRobotSendBufferSize, dscp_);
+  options.tracks_unsent_bytes = path.discovered.properties.reads_socket_queue;
+  return io::UdpSocket::open(options)
       .and_then([&](io::UdpSocket socket) {
         return sockets_.add_socket(path.path_id, std::move(socket));
       })

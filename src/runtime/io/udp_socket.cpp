@@ -201,6 +201,9 @@ Result<UdpSocket> UdpSocket::open(const UdpSocketOptions& options) {
   socket.empty_sample_ = empty_sample;
   socket.queues_errors_ = options.queues_errors;
   socket.arrival_bias_ = options.arrival_bias;
+  if (options.tracks_unsent_bytes) {
+    socket.send_history_.emplace();
+  }
   return socket;
 }
 
@@ -226,8 +229,8 @@ std::uint64_t UdpSocket::get_receive_drop_count() const {
 std::size_t UdpSocket::estimate_unsent_bytes() const {
   int memory_size = 0;
   ioctl(descriptor_.get(), SIOCOUTQ, &memory_size);
-  // The kernel counts buffers, and that of a packet of 1,300 bytes has 2,304.
-  return static_cast<std::size_t>(memory_size) * 1300 / 2304;
+  return send_history_ ? send_history_->estimate_unsent_bytes(static_cast<std::size_t>(memory_size))
+                       : 0;
 }
 
 Result<void> UdpSocket::connect(const SocketAddress& remote) {
@@ -310,13 +313,18 @@ SendFailures UdpSocket::send(SendBatch& batch) {
 }
 
 int UdpSocket::send_until_error(SendBatch& batch) {
-  bool may_coalesce = !has_device_refused_segments_ && batch.has_burst_ && has_segmentation();
+  bool may_coalesce =
+      !send_history_ && !has_device_refused_segments_ && batch.has_burst_ && has_segmentation();
   while (!batch.is_empty()) {
     const std::span<mmsghdr> pending =
         may_coalesce ? batch.coalesce_pending_headers() : batch.get_pending_headers();
     const int sent_count = sendmmsg(descriptor_.get(), pending.data(), pending.size(), 0);
     if (sent_count >= 0) {
       for (const mmsghdr& sent : pending.first(static_cast<std::size_t>(sent_count))) {
+        if (send_history_) {
+          const Transmit& packet = batch.transmits_[batch.first_index_];
+          send_history_->add_packet(packet.size + get_ip_udp_header_size(packet.route.remote));
+        }
         batch.remove_packets(sent.msg_hdr.msg_iovlen);
       }
     } else if (pending.front().msg_hdr.msg_iovlen == 1) {

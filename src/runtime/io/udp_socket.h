@@ -9,6 +9,7 @@
 #include "runtime/io/clock.h"
 #include "runtime/io/file_descriptor.h"
 #include "runtime/io/packet_batch.h"
+#include "runtime/io/send_history.h"
 
 namespace mpdgram::io {
 
@@ -44,6 +45,9 @@ struct UdpSocketOptions {
   bool accepts_coalesced = false;
   /// The Differentiated Services code point of every packet.
   std::uint8_t dscp = 0;
+  /// Enables estimate_unsent_bytes, for packets of a SendBatch. They then go without UDP_SEGMENT,
+  /// because the memory of such a message depends on whether a qdisc splits it.
+  bool tracks_unsent_bytes = false;
 };
 
 struct SendFailures {
@@ -83,7 +87,8 @@ class UdpSocket {
   [[nodiscard]] bool queues_errors() const { return queues_errors_; }
   /// Returns how many packets the kernel has dropped because the receive buffer was full.
   [[nodiscard]] std::uint64_t get_receive_drop_count() const;
-  /// Returns about how many bytes of sent packets a qdisc or driver still holds.
+  /// Returns about how many IP bytes of sent packets a qdisc or driver still holds, or 0 without
+  /// UdpSocketOptions::tracks_unsent_bytes.
   [[nodiscard]] std::size_t estimate_unsent_bytes() const;
 
   /// Accepts packets from `remote` only. Fails if there is no route to `remote`.
@@ -138,6 +143,7 @@ class UdpSocket {
   bool has_seen_timestamp_ = false;
   /// Every waiting packet arrived after this sample.
   ClockSample empty_sample_{};
+  std::optional<SendHistory> send_history_;
 };
 
 /// Returns true if the kernel supports UDP_SEGMENT. The first call takes up to 20 ms.
