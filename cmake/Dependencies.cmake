@@ -14,6 +14,7 @@ if(MPDGRAM_BUILD_PROGRAM)
   find_package(prometheus-cpp CONFIG REQUIRED)
   find_package(spdlog REQUIRED)
   find_package(tomlplusplus REQUIRED)
+  find_package(ZLIB REQUIRED)
   pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 endif()
 

@@ -1,6 +1,6 @@
 mpdgram_add_test(daemon
   SOURCES config_test.cpp response_server_test.cpp robot_identity_test.cpp
-          peer_file_test.cpp port_registry_test.cpp status_test.cpp
+          metrics_response_test.cpp peer_file_test.cpp port_registry_test.cpp status_test.cpp
   DEPENDS mpdgram_daemon_services)
 mpdgram_add_test(channels
   SOURCES consumer_queue_test.cpp discard_history_test.cpp egress_tracker_test.cpp

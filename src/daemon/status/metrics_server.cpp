@@ -2,12 +2,9 @@
 
 #include <netinet/tcp.h>
 
-#include <absl/strings/ascii.h>
-#include <boost/beast/zlib/deflate_stream.hpp>
-#include <boost/crc.hpp>
-
 #include "base/error.h"
 #include "daemon/common/logging.h"
+#include "daemon/status/metrics_response.h"
 #include "runtime/io/native_address.h"
 
 namespace mpdgram::daemon {
@@ -17,63 +14,6 @@ namespace {
 constexpr std::size_t kMaxMetricsConnectionCount = 8;
 /// For this long, the kernel keeps a connection that has sent nothing out of the accept queue.
 constexpr int kAcceptDeferralSeconds = 10;
-
-/// Returns `text` in the format of RFC 1952.
-std::string compress_gzip(std::string_view text) {
-  namespace zlib = boost::beast::zlib;
-  constexpr std::string_view kHeader{"\x1f\x8b\x08\0\0\0\0\0\0\x03", 10};
-  zlib::deflate_stream stream;
-  std::string output{kHeader};
-  output.resize(kHeader.size() + stream.upper_bound(text.size()));
-  zlib::z_params buffers{.next_in = text.data(),
-                         .avail_in = text.size(),
-                         .next_out = output.data() + kHeader.size(),
-                         .avail_out = output.size() - kHeader.size()};
-  boost::beast::error_code end_of_stream;  // With upper_bound, no other result is possible.
-  stream.write(buffers, zlib::Flush::finish, end_of_stream);
-  output.resize(kHeader.size() + buffers.total_out);
-  boost::crc_32_type checksum;
-  checksum.process_bytes(text.data(), text.size());
-  for (const std::size_t field : {std::size_t{checksum.checksum()}, text.size()}) {
-    for (unsigned shift = 0; shift < 32; shift += 8) {
-      output.push_back(static_cast<char>(field >> shift));
-    }
-  }
-  return output;
-}
-
-bool accepts_gzip(std::string_view head) {
-  const std::string text = absl::AsciiStrToLower(std::string{head});
-  const std::size_t start = text.find("\naccept-encoding:");
-  return start != std::string::npos && text.find("gzip", start) < text.find('\n', start + 1);
-}
-
-std::string format_http_response(std::string_view status, std::string_view headers = {},
-                                 std::string_view body = {}) {
-  return fmt::format("HTTP/1.1 {}\r\n{}Content-Length: {}\r\nConnection: close\r\n\r\n{}", status,
-                     headers, body.size(), body);
-}
-
-std::optional<std::string> answer_http_request(const std::function<std::string()>& format_metrics,
-                                               std::string_view request) {
-  const std::size_t head_size = std::min(request.find("\n\r\n"), request.find("\n\n"));
-  if (head_size == std::string_view::npos) {
-    return std::nullopt;
-  }
-  if (!request.starts_with("GET ")) {
-    return format_http_response("405 Method Not Allowed", "Allow: GET\r\n");
-  }
-  if (!request.starts_with("GET /metrics ") && !request.starts_with("GET /metrics?")) {
-    return format_http_response("404 Not Found");
-  }
-  std::string headers = "Content-Type: text/plain; version=0.0.4; charset=utf-8\r\n";
-  std::string body = format_metrics();
-  if (accepts_gzip(request.substr(0, head_size))) {
-    headers += "Content-Encoding: gzip\r\n";
-    body = compress_gzip(body);
-  }
-  return format_http_response("200 OK", headers, body);
-}
 
 }  // namespace
 

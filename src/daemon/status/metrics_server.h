@@ -5,7 +5,7 @@
 
 namespace mpdgram::daemon {
 
-/// Serves GET /metrics over HTTP at `address`, until the result is destroyed. Each scrape calls
+/// Serves /metrics over HTTP at `address`, until the result is destroyed. Each scrape calls
 /// `format_metrics` on the server's thread.
 [[nodiscard]] Result<std::unique_ptr<ResponseServer>> open_metrics_server(
     const SocketAddress& address, std::function<std::string()> format_metrics);
