@@ -20,6 +20,10 @@ port, as the resolver's sockets. The interface list omits tentative addresses. A
 
 Two selectors cannot be stated. A firewall sets its mark after the first route lookup, and an ephemeral source port is chosen after the query.
 
+The finder's script still failed, with the path `joining`. Its robot has `rp_filter = 2` and its gateway no DSCP, so the kernel found no reverse
+route for the replies and dropped them (`IPReversePathFilter` counted 38). The guide now states this. A gateway that echoed the received DSCP
+would avoid it, but would let robots choose the gateway's traffic class.
+
 ## Test
 
 `test_path_uses_route_in_dscp_selected_table` and `test_duplicate_address_is_no_source_despite_nonlocal_bind`.
