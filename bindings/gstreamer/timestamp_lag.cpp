@@ -1,6 +1,7 @@
 #include "bindings/gstreamer/timestamp_lag.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "bindings/gstreamer/upstream_pad.h"
 
@@ -9,15 +10,9 @@ namespace {
 
 /// More frames than a pipeline holds.
 constexpr std::size_t kMaxFrameCount = 512;
-
-Owned<GstPad> find_first_pad(GstPad* sink_pad) {
-  Owned<GstPad> pad{GST_PAD(gst_object_ref(sink_pad))};
-  for (Owned<GstPad> source_pad{gst_pad_get_peer(sink_pad)}; source_pad;) {
-    pad = std::move(source_pad);
-    source_pad = get_upstream_pad(pad.get());
-  }
-  return pad;
-}
+/// An element that changes the lag by less keeps its input's timeline, although it may replace
+/// timestamps. For videorate, the change is one frame interval.
+constexpr Duration kMaxTimelineShift = std::chrono::milliseconds{150};
 
 }  // namespace
 
@@ -62,39 +57,83 @@ void TimestampLagMeter::State::record_buffer(GstPad* pad, GstBuffer* buffer) {
   }
 }
 
-TimestampLagMeter::TimestampLagMeter(GstPad* sink_pad)
-    : pad_(find_first_pad(sink_pad)),
-      probe_id_(gst_pad_add_probe(
-          pad_.get(), GST_PAD_PROBE_TYPE_BUFFER,
-          [](GstPad* pad, GstPadProbeInfo* info, gpointer data) {
-            (*static_cast<StatePointer*>(data))
-                ->record_buffer(pad, GST_PAD_PROBE_INFO_BUFFER(info));
-            return GST_PAD_PROBE_OK;
-          },
-          new StatePointer{state_},
-          [](gpointer data) { delete static_cast<StatePointer*>(data); })) {}
+Duration TimestampLagMeter::State::get_lag() {
+  const std::scoped_lock lock{mutex};
+  return lag;
+}
 
-TimestampLagMeter::~TimestampLagMeter() { gst_pad_remove_probe(pad_.get(), probe_id_); }
+std::optional<Duration> TimestampLagMeter::State::get_latest_time() {
+  const std::scoped_lock lock{mutex};
+  return presentation_times.empty() ? std::nullopt : std::optional{presentation_times.back()};
+}
+
+TimestampLagMeter::TimestampLagMeter(GstPad* sink_pad) {
+  for (Owned<GstPad> pad{gst_pad_get_peer(sink_pad)}; pad;
+       pad = get_upstream_pad(probes_.back().pad.get())) {
+    add_probe(std::exchange(pad, nullptr));
+  }
+  if (probes_.empty()) {
+    add_probe(Owned<GstPad>{GST_PAD(gst_object_ref(sink_pad))});
+  }
+  std::ranges::reverse(probes_);
+}
+
+TimestampLagMeter::~TimestampLagMeter() {
+  for (const Probe& probe : probes_) {
+    gst_pad_remove_probe(probe.pad.get(), probe.id);
+  }
+}
+
+void TimestampLagMeter::add_probe(Owned<GstPad> source_pad) {
+  Probe& probe = probes_.emplace_back(Probe{std::move(source_pad), std::make_shared<State>()});
+  probe.id = gst_pad_add_probe(
+      probe.pad.get(), GST_PAD_PROBE_TYPE_BUFFER,
+      [](GstPad* pad, GstPadProbeInfo* info, gpointer data) {
+        (*static_cast<StatePointer*>(data))->record_buffer(pad, GST_PAD_PROBE_INFO_BUFFER(info));
+        return GST_PAD_PROBE_OK;
+      },
+      new StatePointer{probe.state},
+      [](gpointer data) { delete static_cast<StatePointer*>(data); });
+}
 
 Duration TimestampLagMeter::get_lag() const {
-  const std::scoped_lock lock{state_->mutex};
-  return std::max(state_->lag, Duration::zero());
+  return std::max(probes_.front().state->get_lag(), Duration::zero());
 }
 
 bool TimestampLagMeter::is_at_source() const {
-  const Owned<GstElement> element{gst_pad_get_parent_element(pad_.get())};
+  const Owned<GstElement> element{gst_pad_get_parent_element(probes_.front().pad.get())};
   return element && GST_OBJECT_FLAG_IS_SET(element.get(), GST_ELEMENT_FLAG_SOURCE);
 }
 
+const TimestampLagMeter::Probe* TimestampLagMeter::find_origin(
+    std::optional<Duration> presentation_time) const {
+  const auto origin = std::ranges::find_if(probes_, [&](const Probe& probe) {
+    const std::scoped_lock lock{probe.state->mutex};
+    return presentation_time &&
+           std::ranges::count(probe.state->presentation_times, *presentation_time) > 0;
+  });
+  return origin == probes_.end() ? nullptr : &*origin;
+}
+
 Duration TimestampLagMeter::get_lead(std::optional<Duration> presentation_time) const {
-  std::unique_lock lock{state_->mutex};
-  const Duration lag = state_->lag;
-  if (lag >= Duration::zero() || !presentation_time ||
-      std::ranges::count(state_->presentation_times, *presentation_time) == 0) {
+  const Probe* origin = find_origin(presentation_time);
+  if (origin == nullptr) {
     return Duration::zero();
   }
-  lock.unlock();
-  return GST_PAD_IS_SRC(pad_.get()) && is_stream_live(pad_.get()) ? -lag : Duration::zero();
+  while (origin != probes_.data()) {
+    State& input = *std::prev(origin)->state;
+    const auto [least_lag, greatest_lag] = std::minmax({input.get_lag(), origin->state->get_lag()});
+    const Probe* const input_origin = find_origin(input.get_latest_time());
+    if (greatest_lag == Duration::max() || greatest_lag - least_lag > kMaxTimelineShift ||
+        input_origin == nullptr || input_origin >= origin) {
+      break;
+    }
+    origin = input_origin;
+  }
+  const Duration lag = origin->state->get_lag();
+  GstPad* const pad = origin->pad.get();
+  return lag < Duration::zero() && GST_PAD_IS_SRC(pad) && is_stream_live(pad) ? -lag
+                                                                              : Duration::zero();
 }
 
 }  // namespace mpdgram::gstreamer

@@ -1,5 +1,6 @@
 """The video elements through seeks, flushes, state changes and changes of their settings."""
 
+import collections
 import itertools
 import multiprocessing
 import re
@@ -8,7 +9,7 @@ import time
 
 import pytest
 
-from daemons import wait_until
+from daemons import Link, wait_until
 from pipelines import CAMERA, ENCODER, RAW_CAPS, Gst, Pipelines, Recording
 
 
@@ -265,6 +266,28 @@ def test_delay_of_live_frames_ahead_of_the_clock_is_reported(link, pipelines):
         return receiver.get_element("source").get_property("pipeline-delay")
 
     wait_until(lambda: 300 < push_frame() < 2000, "the delay of the queue")
+
+
+@pytest.mark.parametrize("chain", ["{queue} ! {rate} ! {encoder}", "{rate} ! {encoder} ! {queue}"])
+def test_delay_before_or_after_videorate_is_reported(link: Link, pipelines: Pipelines,
+                                                     chain: str) -> None:
+    receiver = pipelines.start_receiver(link.gateway)
+    elements = chain.format(queue="queue max-size-time=0 min-threshold-buffers=15",
+                            rate=f"videorate skip-to-first=true ! {RAW_CAPS}", encoder=ENCODER)
+    sender = pipelines.start_sender(link.robot, "lifetime=2000", elements,
+                                    f"appsrc name=camera is-live=true format=time caps={RAW_CAPS}")
+    start_time = time.monotonic_ns()
+    delays_ms = collections.deque([0], maxlen=20)
+
+    def push_frame() -> bool:
+        buffer = Gst.Buffer.new_wrapped(bytes(160 * 180))
+        buffer.pts = 600 * Gst.SECOND + time.monotonic_ns() - start_time
+        sender.get_element("camera").emit("push-buffer", buffer)
+        time.sleep(0.03)
+        delays_ms.append(receiver.get_element("source").get_property("pipeline-delay"))
+        return min(delays_ms) > 300
+
+    wait_until(push_frame, "20 consecutive reports include the delay of the queue")
 
 
 def test_frames_with_new_timestamps_do_not_get_the_lead_of_their_source(link, pipelines):
