@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.22)
-project(mpdgram VERSION 0.4.0 LANGUAGES C CXX
+project(mpdgram VERSION 0.5.0 LANGUAGES C CXX
         DESCRIPTION "Deadline-aware multipath datagram transport")
 
 include(CMakeDependentOption)

@@ -2,7 +2,7 @@
 
 // The messages of an operator's takeover. They are ordinary datagrams on kControlChannel, so the
 // transport authenticates them, and any of them may be lost. docs/internals/takeover.md has the
-// exchange.
+// exchange. A gateway forwards the messages that have `unknown_fields`.
 
 #include <algorithm>
 #include <cstdint>
@@ -11,6 +11,10 @@
 #include <variant>
 #include <vector>
 
+#include "base/peer_name.h"
+#include "base/software_version.h"
+#include "core/wire/capabilities.h"
+#include "core/wire/fields.h"
 #include "mpdgram/events.h"
 #include "takeover/health.h"
 
@@ -18,8 +22,6 @@ namespace mpdgram::takeover {
 
 /// Reserved for the messages that the daemons exchange with each other.
 inline constexpr ChannelId kControlChannel = 255;
-/// The high four bits of each message's first byte. The low four bits are the message's type.
-inline constexpr std::uint8_t kControlVersion = 3;
 
 /// For the messages that carry no application datagram.
 inline constexpr SendOptions kControlSendOptions{.channel = kControlChannel,
@@ -70,16 +72,29 @@ enum class InstallationId : std::uint64_t {};
 struct RobotIdentity {
   InstanceId instance{};
   InstallationId installation{};
+  wire::UnknownFields unknown_fields;
+
+  using Fields = wire::FieldList<wire::Field<1, &RobotIdentity::instance>,
+                                 wire::Field<2, &RobotIdentity::installation>>;
 };
 
-/// The answer to a message that the receiver cannot decode. Every version has this encoding.
+/// The answer to a message that the receiver cannot decode.
 struct Unsupported {
-  std::uint8_t version = kControlVersion;  ///< Of the sender of this answer.
-  std::uint8_t first_byte = 0;             ///< Of the message that was not decoded.
+  std::uint64_t type = 0;  ///< Of that message.
+  wire::DecodeError error;
+  SoftwareVersion software_version = get_software_version();  ///< Of the sender of this answer.
+  wire::UnknownFields unknown_fields;
+
+  using Fields =
+      wire::FieldList<wire::Field<1, &Unsupported::type>, wire::Field<2, &Unsupported::error>,
+                      wire::Field<3, &Unsupported::software_version>>;
 };
 
 /// An operator that has once held the lease sends only `renew` and `release`.
 enum class LeaseAction : std::uint8_t { query, acquire, release, renew };
+constexpr wire::EnumRange<LeaseAction> get_enum_range(LeaseAction /*value*/) {
+  return {.last = LeaseAction::renew};
+}
 
 /// What an operator knows of both directions of its takeover.
 struct OperatorState {
@@ -93,6 +108,15 @@ struct OperatorState {
   /// Answers LeaseStatus::awaits_readiness: no long batch is on its way, and none will follow.
   bool is_ready_for_move = false;
   bool has_exempt_channels = true;  ///< False if the robot's latest status has named none.
+  wire::UnknownFields unknown_fields;
+
+  using Fields = wire::FieldList<wire::Field<1, &OperatorState::expired_command_count>,
+                                 wire::Field<2, &OperatorState::robot_epoch>,
+                                 wire::Field<3, &OperatorState::reader_version>,
+                                 wire::Field<4, &OperatorState::has_queued_commands>,
+                                 wire::Field<5, &OperatorState::is_searching>,
+                                 wire::Field<6, &OperatorState::is_ready_for_move>,
+                                 wire::Field<7, &OperatorState::has_exempt_channels>>;
 };
 
 /// Idempotent, and repeated by the operator.
@@ -116,6 +140,19 @@ struct LeaseRequest {
   std::vector<ChannelId> read_channels;
   Milliseconds gateway_age{};  ///< Set by the gateway to the request's age bound there.
   OperatorState state;
+  wire::Capabilities capabilities = wire::get_own_capabilities();  ///< The operator's.
+  wire::UnknownFields unknown_fields;
+
+  [[nodiscard]] bool is_valid() const { return name.empty() || is_peer_name(name); }
+  using Fields = wire::FieldList<
+      wire::Field<1, &LeaseRequest::session>, wire::Field<2, &LeaseRequest::action>,
+      wire::Field<3, &LeaseRequest::instance>, wire::Field<4, &LeaseRequest::term>,
+      wire::Field<5, &LeaseRequest::is_supervisor>, wire::Field<6, &LeaseRequest::command_count>,
+      wire::Field<7, &LeaseRequest::is_command_route>, wire::Field<8, &LeaseRequest::is_barrier>,
+      wire::Field<9, &LeaseRequest::operator_rtt>, wire::Field<10, &LeaseRequest::health>,
+      wire::Field<11, &LeaseRequest::operator_rate>, wire::Field<12, &LeaseRequest::name>,
+      wire::Field<13, &LeaseRequest::read_channels>, wire::Field<14, &LeaseRequest::gateway_age>,
+      wire::Field<15, &LeaseRequest::state>, wire::Field<16, &LeaseRequest::capabilities>>;
 };
 
 /// A robot's answer to every LeaseRequest. It also starts each connection of a leased robot.
@@ -147,6 +184,22 @@ struct LeaseStatus {
   /// The robot prepares a planned move, in which a datagram on an exempt channel could not wait
   /// for a long batch of commands.
   bool awaits_readiness = false;
+  wire::Capabilities capabilities = wire::get_own_capabilities();  ///< The robot's.
+  wire::UnknownFields unknown_fields;
+
+  [[nodiscard]] bool is_valid() const {
+    return operator_name.empty() || is_peer_name(operator_name);
+  }
+  using Fields = wire::FieldList<
+      wire::Field<1, &LeaseStatus::identity>, wire::Field<2, &LeaseStatus::has_duplicate>,
+      wire::Field<3, &LeaseStatus::previous_epoch>, wire::Field<4, &LeaseStatus::term>,
+      wire::Field<5, &LeaseStatus::session>, wire::Field<6, &LeaseStatus::remaining_time>,
+      wire::Field<7, &LeaseStatus::is_supervisor>,
+      wire::Field<8, &LeaseStatus::missed_command_count>,
+      wire::Field<9, &LeaseStatus::uplink_lifetime>, wire::Field<10, &LeaseStatus::operator_name>,
+      wire::Field<11, &LeaseStatus::exempt_channels>, wire::Field<12, &LeaseStatus::request_age>,
+      wire::Field<13, &LeaseStatus::reader_version>,
+      wire::Field<14, &LeaseStatus::awaits_readiness>, wire::Field<15, &LeaseStatus::capabilities>>;
 };
 
 /// Rounded down, and limited to its maximum.
@@ -165,11 +218,24 @@ struct Command {
   bool ends_batch = true;
   /// The time between the acceptance of the predecessor and of this command.
   CommandInterval interval{};
+  wire::UnknownFields unknown_fields;
+
+  [[nodiscard]] bool is_valid() const { return payload.size() <= kMaxMessageSize; }
+  using Fields =
+      wire::FieldList<wire::Field<1, &Command::session>, wire::Field<2, &Command::number>,
+                      wire::Field<3, &Command::channel>, wire::Field<4, &Command::payload>,
+                      wire::Field<5, &Command::subchannel>,
+                      wire::Field<6, &Command::predecessor_end>,
+                      wire::Field<7, &Command::starts_batch>, wire::Field<8, &Command::ends_batch>,
+                      wire::Field<9, &Command::interval>>;
 };
 
 /// The robot's stream has one order, so a long message would delay all that follows it. It leaves a
 /// placeholder there instead, and follows in the background.
 enum class RelayedPart : std::uint8_t { datagram, placeholder, deferred };
+constexpr wire::EnumRange<RelayedPart> get_enum_range(RelayedPart /*value*/) {
+  return {.last = RelayedPart::deferred};
+}
 
 /// A robot's datagram, from a gateway to an operator.
 struct RelayedDatagram {
@@ -186,6 +252,14 @@ struct RelayedDatagram {
   bool ends_batch = true;
   /// A placeholder stands for this many consecutive datagrams of one batch.
   std::uint16_t count = 1;
+
+  [[nodiscard]] bool is_valid() const { return payload.size() <= kMaxMessageSize; }
+  using Fields = wire::FieldList<
+      wire::Field<1, &RelayedDatagram::epoch>, wire::Field<2, &RelayedDatagram::sequence>,
+      wire::Field<3, &RelayedDatagram::skipped_count>, wire::Field<4, &RelayedDatagram::channel>,
+      wire::Field<5, &RelayedDatagram::priority>, wire::Field<6, &RelayedDatagram::payload>,
+      wire::Field<7, &RelayedDatagram::part>, wire::Field<8, &RelayedDatagram::starts_batch>,
+      wire::Field<9, &RelayedDatagram::ends_batch>, wire::Field<10, &RelayedDatagram::count>>;
 };
 
 /// Tells an operator that the robot's connection to this gateway has ended, or that no datagram of
@@ -196,6 +270,11 @@ struct RelayedReset {
   /// The `sequence` and the `skipped_count` that a further RelayedDatagram would have.
   SequenceNumber end_sequence = 0;
   std::uint32_t skipped_count = 0;
+
+  using Fields =
+      wire::FieldList<wire::Field<1, &RelayedReset::epoch>, wire::Field<2, &RelayedReset::reset>,
+                      wire::Field<3, &RelayedReset::end_sequence>,
+                      wire::Field<4, &RelayedReset::skipped_count>>;
 };
 
 /// What a gateway did with a LeaseRequest, in the order of the request's progress.
@@ -206,18 +285,26 @@ enum class RequestProgress : std::uint8_t {
   robot_silent,
   forwarded
 };
+constexpr wire::EnumRange<RequestProgress> get_enum_range(RequestProgress /*value*/) {
+  return {.last = RequestProgress::forwarded};
+}
 
 /// A gateway's answer to a LeaseRequest. The holder gets only `standby`, and none is sent for a
 /// known robot that is elsewhere.
 struct GatewayAnswer {
   RequestProgress progress = RequestProgress::forwarded;
   bool is_supervisor = false;  ///< The role of the request's sender.
+
+  using Fields = wire::FieldList<wire::Field<1, &GatewayAnswer::progress>,
+                                 wire::Field<2, &GatewayAnswer::is_supervisor>>;
 };
 
 /// Tells a robot that its gateway did not receive or could not forward datagrams of the lease's
 /// holder. The robot would find that from the commands' numbers, but this gives the gap a
 /// sequence number before the next command.
-struct RelayedGap {};
+struct RelayedGap {
+  using Fields = wire::FieldList<>;
+};
 
 /// Tells an operator of datagrams that a gateway or the robot has refused or discarded. With
 /// MissCause::lost, it counts the unknown outcomes of those on the operator's channels instead.
@@ -225,6 +312,11 @@ struct DropReport {
   Direction direction = Direction::commands;
   MissCause cause = MissCause::lost;
   std::uint32_t count = 0;
+  wire::UnknownFields unknown_fields;
+
+  using Fields =
+      wire::FieldList<wire::Field<1, &DropReport::direction>, wire::Field<2, &DropReport::cause>,
+                      wire::Field<3, &DropReport::count>>;
 };
 
 /// Tells a robot or an operator that its datagrams were refused or probably lost on the second leg.
@@ -232,12 +324,18 @@ struct RelayedLoss {
   Epoch epoch = 0;
   SequenceNumber first_sequence = 0;
   std::uint32_t count = 0;
+
+  using Fields = wire::FieldList<wire::Field<1, &RelayedLoss::epoch>,
+                                 wire::Field<2, &RelayedLoss::first_sequence>,
+                                 wire::Field<3, &RelayedLoss::count>>;
 };
 
 /// Answers a barrier: the gateway has transmitted or dropped all that it has
 /// received of the first `command_count` commands.
 struct BarrierAnswer {
   std::uint64_t command_count = 0;
+
+  using Fields = wire::FieldList<wire::Field<1, &BarrierAnswer::command_count>>;
 };
 
 /// The index of the alternative is the message's type: append new types at the end.
@@ -248,8 +346,7 @@ using ControlMessage =
 using EncodedMessage = std::vector<std::byte>;
 
 [[nodiscard]] EncodedMessage encode_control_message(const ControlMessage& message);
-/// The result refers to `bytes`. For a malformed message, another version or an unknown type,
-/// returns the answer to send.
+/// The result refers to `bytes`. For a message that cannot be decoded, returns the answer to send.
 [[nodiscard]] Result<ControlMessage, Unsupported> decode_control_message(Payload bytes);
 
 /// Returns the decoded `bytes` if they are a `Message`.

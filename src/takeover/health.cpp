@@ -40,6 +40,8 @@ std::string describe_miss_cause(Direction direction, MissCause cause, Millisecon
           direction == Direction::commands ? "robot" : "operator station");
     case MissCause::gateway_overloaded:
       return "the gateway is overloaded; add workers or gateways";
+    case MissCause::other:
+      return "a later release has reported a cause that this one does not know; see its log";
   }
   return "they are lost or delayed in the network; check the paths in the gateway's status";
 }

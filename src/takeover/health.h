@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/wire/fields.h"
 #include "takeover/host.h"
 
 namespace mpdgram::takeover {
@@ -18,6 +19,9 @@ using Milliseconds = std::chrono::duration<std::uint32_t, std::milli>;
 
 /// Commands go to the robot, and the uplink goes to the operator.
 enum class Direction : std::uint8_t { commands, uplink };
+constexpr wire::EnumRange<Direction> get_enum_range(Direction /*value*/) {
+  return {.last = Direction::uplink};
+}
 inline constexpr std::array kDirections{Direction::commands, Direction::uplink};
 
 /// Why a datagram did not reach the application at the other end of a takeover.
@@ -31,8 +35,12 @@ enum class MissCause : std::uint8_t {
   not_lease_holder,
   not_consumed,
   gateway_overloaded,
+  other,  ///< A cause that only a later release knows.
 };
-inline constexpr std::size_t kMissCauseCount = 9;
+inline constexpr std::size_t kMissCauseCount = 10;
+constexpr wire::EnumRange<MissCause> get_enum_range(MissCause /*value*/) {
+  return {.last = MissCause{kMissCauseCount - 1}, .fallback = MissCause::other};
+}
 
 /// Returns the cause of a refusal on the leg whose congestion is `congestion_cause`.
 [[nodiscard]] MissCause to_miss_cause(RefusalReason reason, MissCause congestion_cause);
@@ -40,6 +48,10 @@ inline constexpr std::size_t kMissCauseCount = 9;
 struct DirectionHealth {
   std::uint8_t miss_percent = 0;  ///< 0 if the direction is healthy.
   MissCause cause = MissCause::lost;
+  wire::UnknownFields unknown_fields;
+
+  using Fields = wire::FieldList<wire::Field<1, &DirectionHealth::miss_percent>,
+                                 wire::Field<2, &DirectionHealth::cause>>;
 };
 
 struct TakeoverHealth {
@@ -49,10 +61,15 @@ struct TakeoverHealth {
   Milliseconds base_age{};
   /// Two running robots have just answered to the robot's name.
   bool has_duplicate = false;
+  wire::UnknownFields unknown_fields;
 
   [[nodiscard]] const DirectionHealth& get_direction(Direction direction) const {
     return direction == Direction::commands ? commands : uplink;
   }
+
+  using Fields = wire::FieldList<
+      wire::Field<1, &TakeoverHealth::commands>, wire::Field<2, &TakeoverHealth::uplink>,
+      wire::Field<3, &TakeoverHealth::base_age>, wire::Field<4, &TakeoverHealth::has_duplicate>>;
 };
 
 /// What a takeover adds to a peer's health in the status.

@@ -1,8 +1,14 @@
 #include "runtime/ipc/message_codec.h"
 
+#include <sys/socket.h>
+
 #include <array>
 
 #include <gmock/gmock.h>
+
+#include "runtime/ipc/attach_response.h"
+#include "runtime/ipc/message_stream.h"
+#include "wire/wire_test_support.h"
 
 namespace mpdgram::ipc {
 namespace {
@@ -33,26 +39,64 @@ TEST(MessageCodecTest, PreservesEvents) {
   }
 }
 
-TEST(MessageCodecTest, AcceptsOnlyTheExactLength) {
+TEST(MessageCodecTest, RejectsTruncatedPayload) {
   const std::array payload{std::byte{1}, std::byte{2}};
-  auto bytes = encode_to_vector<ClientMessage>(SendRequest{.payloads = {payload, Payload{}}});
-  const std::size_t exact_size = bytes.size();
-  bytes.emplace_back();
-  for (std::size_t size = 0; size <= bytes.size(); ++size) {
-    EXPECT_EQ(decode_message<ClientMessage>(std::span{bytes}.first(size)).has_value(),
-              size == exact_size);
+  auto bytes = encode_to_vector<ClientMessage>(SendRequest{.payloads = {Payload{}, payload}});
+  EXPECT_THAT(std::get<SendRequest>(decode_message<ClientMessage>(bytes).value()).payloads,
+              testing::ElementsAre(testing::IsEmpty(), testing::SizeIs(2)));
+  bytes.pop_back();
+  EXPECT_FALSE(decode_message<ClientMessage>(bytes));
+}
+
+TEST(MessageCodecTest, ReplacesUnknownEnumeratorsFromDaemon) {
+  const std::vector<std::pair<EventDetail, EventDetail>> cases{
+      {Reset{ResetReason{200}}, Reset{ResetReason::closed_by_peer}},
+      {OutcomeReport{.outcome = Outcome{200}}, OutcomeReport{.outcome = Outcome::unknown}},
+      {OutcomeReport{.outcome = Outcome::refused, .refusal_reason = RefusalReason{200}},
+       OutcomeReport{.outcome = Outcome::refused, .refusal_reason = RefusalReason::expired}}};
+  for (const auto& [detail, expected_detail] : cases) {
+    const auto bytes = encode_to_vector<DaemonMessage>(Event{.detail = detail});
+    EXPECT_EQ(std::get<Event>(decode_message<DaemonMessage>(bytes).value()).detail,
+              expected_detail);
   }
 }
 
-TEST(MessageCodecTest, RejectsUnknownEnumeratorFromDaemon) {
-  const Event event{.detail = Reset{static_cast<ResetReason>(kResetReasonCount)}};
-  EXPECT_FALSE(decode_message<DaemonMessage>(encode_to_vector<DaemonMessage>(event)));
+/// A MessageStream whose other end sends the frames of a later release.
+class LaterReleaseTest : public testing::Test {
+ protected:
+  /// Sends the frame `text` and then `message`, and returns how many messages the stream reads.
+  template <typename Message>
+  int count_messages(const std::string& text, const Message& message) {
+    for (const wire::Bytes& frame : {wire::parse_hex(text), encode_to_vector(message)}) {
+      const auto length = static_cast<std::uint32_t>(frame.size());
+      send(link_.second.socket.get(), &length, sizeof(length), 0);
+      send(link_.second.socket.get(), frame.data(), frame.size(), 0);
+    }
+    int count = 0;
+    stream_.read_messages<Message>([&](const auto& /*message*/) { ++count; });
+    return count;
+  }
+
+  std::pair<LinkDescriptors, LinkDescriptors> link_ = create_link().value();
+  MessageStream stream_{std::move(link_.first.socket)};
+};
+
+TEST_F(LaterReleaseTest, ClientSkipsUnknownMessageAndEventButNoCriticalField) {
+  const DaemonMessage message = SubscriptionReply{};
+  EXPECT_EQ(count_messages("7f 0401", message), 1);
+  EXPECT_EQ(count_messages("05 0401 0d01 7f", message), 1);
+  EXPECT_FALSE(stream_.is_broken());
+  EXPECT_EQ(count_messages("01 7e01", message), 0);
+  EXPECT_TRUE(stream_.is_broken());
 }
 
-TEST(MessageCodecTest, RejectsSequenceLengthBeyondTheMessage) {
-  auto bytes = encode_to_vector<ClientMessage>(Subscription{});
-  std::fill(bytes.end() - 4, bytes.end(), std::byte{0xFF});
-  EXPECT_FALSE(decode_message<ClientMessage>(bytes));
+TEST_F(LaterReleaseTest, DaemonSkipsUnknownFieldButNoUnknownRequest) {
+  const ClientMessage message = RateRequest{};
+  EXPECT_EQ(count_messages("02 7c01", message), 2);
+  EXPECT_EQ(count_messages("7f", message), 0);
+  EXPECT_TRUE(stream_.is_broken());
+  EXPECT_EQ(stream_.get_decode_error(),
+            (wire::DecodeError{wire::DecodeError::Kind::unknown_type, 127}));
 }
 
 }  // namespace

@@ -216,9 +216,12 @@ TEST_F(SignalingTest, ConcurrentSettingsConvergeAndLaterOnesWin) {
 }
 
 TEST_F(SignalingTest, AnswersUnknownControlMessageAndDoesNotApplyIt) {
-  // An unknown subtype, a Setting of an unknown kind, and a Setting with an unknown profile.
+  // An unknown subtype, and a Setting with an unknown kind, profile or critical field.
   const std::vector<std::pair<std::string, std::uint8_t>> messages{
-      {"7d04 c8 00", 200}, {"7d09 03 07 00000002 01", 3}, {"7d09 03 00 00000002 09", 3}};
+      {"7d04 c801", 200},
+      {"7d09 03 0407 0802 0c01", 3},
+      {"7d07 03 0802 0c09", 3},
+      {"7d0b 03 0401 0802 0c02 7e01", 3}};
   open_paths(1);
   std::uint8_t weight = 1;
   for (const auto& [text, expected_subtype] : messages) {

@@ -18,6 +18,7 @@ from dissononce.dh.x25519.private import PrivateKey
 from dissononce.extras.meta.protocol.factory import NoiseProtocolFactory
 
 from daemons import wait_until
+from wire_fields import CRITICAL_FLAG, decode_fields, encode_field, encode_fields
 
 REQUEST, RESPONSE, ACK, RESET = 0, 1, 3, 7
 CHANGE_L, CHANGE_R, INIT_COOKIE, MULTIPATH = 32, 34, 36, 46
@@ -30,6 +31,7 @@ FIRST_SUBFLOW, GATEWAY_PORT = 8, 49152
 CIPHERS = ["AESGCM", "ChaChaPoly"]
 GENERATION_SHIFT = 22
 EPOCH = 77
+UNKNOWN_FIELD, UNSUPPORTED_CODE = 1000, 4
 # The Ack that follows the Request is the first packet of a key generation.
 REQUEST_NUMBER = (5 << GENERATION_SHIFT) - 1
 
@@ -99,35 +101,37 @@ class Client:
 
         return wait_until(send_once, f"a packet of type {reply_type} arrives")
 
-    def send_request(self):
+    def send_request(self, extra_field, reply_type):
         header_key = os.urandom(32)
         message = bytearray()
-        fields = struct.pack(">QBB32sBIBQ3B", EPOCH, 0, 1, header_key, 0, 0, 0, 0, 9, 8, 7)
-        self.noise.write_message(fields, message)
+        fields = encode_fields({1: EPOCH, 3: 1, 4: header_key, 6: bytes([9, 8, 7])})
+        self.noise.write_message(fields + extra_field, message)
         key_prefix = bytes([MP_KEY, 0, *self.request_id[4:], EXPERIMENTAL_KEY_TYPE])
         options = [
             (CONNECTION, self.request_id),
             (CHANGE_R, bytes([MULTIPATH_CAPABLE, 0])),
-            (CHANGE_R, bytes([EXTENSION, 4])),
+            (CHANGE_R, bytes([EXTENSION, 5])),
             (MULTIPATH, key_prefix + message[:KEY_DATA_SIZE]),
             (HANDSHAKE, bytes([self.cipher_index]) + message[KEY_DATA_SIZE:]),
         ]
         request = append_mac(header_key, encode_header(REQUEST, REQUEST_NUMBER, b"?MPD", options))
         request = append_mac(derive_secret(self.gateway_key, b"mpdgram gateway mac"), request)
-        self.response = self.exchange_packets(request, RESPONSE)
+        self.response = self.exchange_packets(request, reply_type)
         assert self.response.data == append_mac(header_key, self.response.header)
 
+    def open_response(self):
         key_data = self.response.get_option(MULTIPATH)[-KEY_DATA_SIZE:]
         payload = bytearray()
         states = self.noise.read_message(key_data + self.response.get_option(HANDSHAKE), payload)
         self.robot_secret, self.gateway_secret = (state._key for state in states)
-        self.connection_id, self.reset_token = bytes(payload[:8]), bytes(payload[8:24])
+        fields = decode_fields(payload)
+        self.connection_id, self.reset_token = fields[1].to_bytes(8, "big"), fields[2]
 
     def encode_ack(self, number):
         options = [
             (CONNECTION, self.connection_id),
             (INIT_COOKIE, self.response.get_option(INIT_COOKIE)),
-            (CONTROL, bytes([PATH_INFO, DEFAULT_PRIORITY]) + b"python"),
+            (CONTROL, bytes([PATH_INFO]) + encode_fields({1: DEFAULT_PRIORITY, 3: b"python"})),
             *((CONFIRMS[kind], body) for kind, body in self.response.options if kind in CONFIRMS),
         ]
         header = encode_header(ACK, number, struct.pack(">Q", self.response.number), options)
@@ -150,7 +154,8 @@ def test_independent_client_derives_the_gateways_keys_and_reset_token(fleet, cip
     gateway = fleet.start_gateway("--channel", f"id=1,forward={fleet.open_application().address}")
     client = Client(fleet, key, gateway, cipher)
 
-    client.send_request()
+    client.send_request(encode_field(UNKNOWN_FIELD, bytes(150)), RESPONSE)
+    client.open_response()
     assert client.connection_id[0] == client.request_id[0]
     assert client.connection_id != client.request_id
     ack = client.exchange_packets(client.encode_ack(REQUEST_NUMBER + 1), ACK)
@@ -162,3 +167,10 @@ def test_independent_client_derives_the_gateways_keys_and_reset_token(fleet, cip
     gateway.start()
     reset = client.exchange_packets(client.encode_ack(REQUEST_NUMBER + 2), RESET)
     assert reset.get_option(RESET_TOKEN) == client.reset_token
+
+
+def test_gateway_rejects_unknown_critical_field_with_authentic_reset(fleet):
+    key = fleet.authorize_robot("robot")
+    client = Client(fleet, key, fleet.start_gateway(), CIPHERS[0])
+    client.send_request(encode_field(UNKNOWN_FIELD, 1, CRITICAL_FLAG), RESET)
+    assert decode_fields(client.response.get_option(HANDSHAKE)) == {1: UNSUPPORTED_CODE}

@@ -151,16 +151,17 @@ OPTION_FIELDS = {
     "7b09 01 00000005 0003": {"delivery.first": "5", "delivery.run": "3"},
     "7b0b 02 0000000100000000": {"wall_time.ns": "4294967296"},
     "7c12" + "ab" * 16: {"reset_token.token": "ab" * 16},
-    "7d09 00 000000010009": {"subflow.number": "65545"},
-    "7d07 01 13 6c7465": {"path.metered": "1", "path.priority": "3", "path.name": "lte"},
-    "7d0b 02 0102030405060708": {"challenge.token": "0102030405060708"},
-    "7d09 03 01 00000005 40": {"setting.version": "5", "setting.value": "64"},
-    "7d08 04 01 000000fa": {"move.cause": "1", "move.robot_count": "250"},
-    "7d0a 06 02 000000000102": {"phase.phase": "2", "phase.sent_count": "258"},
-    "7d11 06 01 000000000000 05 000007d0 0096": {
-        "phase.slot_mask": "5", "phase.hold_wait_ms": "150"},
-    "7d06 0f 02 0102": {"operator.presence": "2", "operator.rtt": "258"},
-    "7d04 05 06": {"close.reason": "6"},
+    "7d07 00 04898004": {"subflow.number": "65545"},
+    "7d0c 01 0403 0801 0d036c7465": {"path.metered": "1", "path.priority": "3", "path.name": "lte"},
+    "7d0e 02 04ffffffffffffffffff01": {"challenge.token": str(2**64 - 1)},
+    "7d09 03 0401 0805 0c40": {"setting.version": "5", "setting.value": "64"},
+    "7d08 04 0401 08fa01": {"move.cause": "1", "move.robot_count": "250"},
+    "7d08 06 0402 088202": {"phase.phase": "2", "phase.sent_count": "258"},
+    "7d0f 06 0401 0c05 1106 04d00f 089601": {"phase.slot_mask": "5", "phase.hold_wait_ms": "150"},
+    "7d0e 0d 0509 048202 0d04 0402 0804": {
+        "path_summaries.subflow": "258", "path_summaries.limit_rate": "4"},
+    "7d08 0f 0402 088202": {"operator.presence": "2", "operator.rtt": "258"},
+    "7d08 05 0406 fd0100": {"close.reason": "6", "unknown_field": "63"},
 }
 
 
@@ -175,9 +176,11 @@ def test_lua_dissector_decodes_option_fields(dissector_path, tmp_path):
 
 
 def test_lua_dissector_reports_invalid_options(dissector_path, tmp_path):
-    option_texts = ["2e08 04 0000000001", "2e05 09 0102", "7d03 63"]
+    option_texts = [
+        "2e08 04 0000000001", "2e05 09 0102", "7d05 05 0480", "7d06 01 0d02aa", "7d03 63",
+    ]
     path = write_capture(tmp_path / "invalid.pcap", option_texts)
     packets = read_capture(path, dissector_path, ["_ws.expert.message"])
     assert collect_values(packets, "_ws.expert.message") == [
-        "Option has an invalid length", "Option has an invalid length", "Unknown suboption",
+        *["Option has an invalid length"] * 4, "Unknown suboption",
     ]

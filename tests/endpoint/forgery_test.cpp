@@ -268,7 +268,8 @@ void send_flood_request(TestFleet& fleet, const crypto::Secret& mac_key,
                         const SocketAddress& source,
                         const std::optional<handshake::Cookie>& cookie) {
   handshake::RequestContent content{.cookie = cookie};
-  fleet.random.fill_bytes(content.message);
+  content.message.resize(crypto::kNoiseRequestOverhead + 2 * crypto::kSecretSize);
+  fleet.random.fill_bytes({content.message.data(), content.message.size()});
   auto request = handshake::encode_request(ConnectionId{1}, 0, {true, {}}, content);
   handshake::append_mac({}, request);
   handshake::append_mac(mac_key, request);

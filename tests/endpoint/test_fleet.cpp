@@ -216,7 +216,7 @@ crypto::ConnectionSecret TestFleet::recover_secret(const TestPacket& request) co
   crypto::NoiseResponder noise{
       content.cipher, handshake::make_prologue(request.parse().header.connection_id), key_pair};
   handshake::open_request(noise, content.message).value();
-  handshake::NoiseResponse response{};
+  handshake::NoiseMessage response{};
   SeededRandomSource ephemeral_source = random.get_state_before_latest_key();
   return handshake::seal_response(noise, {}, response, ephemeral_source);
 }

@@ -40,7 +40,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   ports.handle_readable(0);
   wire::ByteReader input{std::as_bytes(std::span{data, size})};
   while (input.get_remaining_size() > 0) {
-    test::write_next_part<ipc::ClientMessage>(input, client_end.socket);
+    test::write_next_part(input, client_end.socket);
     ports.handle_readable(0);
     ports.handle_event({.detail = Writable{}}, "gateway");
   }

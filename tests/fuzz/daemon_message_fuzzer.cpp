@@ -20,7 +20,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   SendId next_send_id = 0;
   wire::ByteReader input{std::as_bytes(std::span{data, size})};
   while (input.get_remaining_size() > 0 && !link.is_broken()) {
-    test::write_next_part<ipc::DaemonMessage>(input, daemon_end.socket);
+    test::write_next_part(input, daemon_end.socket);
     link.exchange_messages();
     if (const Payload payload; link.rank_route(PeerId{})) {
       std::ignore = link.send_batch(PeerId{}, next_send_id, {&payload, 1}, {.token = 7});

@@ -134,7 +134,7 @@ class Harness final : WorkerBus {
 void check_encoding(Payload bytes) {
   if (const auto message = decode_control_message(bytes)) {
     const EncodedMessage encoded = encode_control_message(*message);
-    require(encoded.size() == bytes.size() && decode_control_message(encoded));
+    require(encode_control_message(decode_control_message(encoded).value()) == encoded);
   }
 }
 

@@ -36,7 +36,7 @@ class FeatureNegotiationTest : public testing::Test {
 TEST_F(FeatureNegotiationTest, RequestHasTheRequiredChanges) {
   // Multipath Capable, extension, CCID, Sequence Window, ECN Incapable, Send Ack Vector.
   EXPECT_EQ(get_options(robot),
-            parse_hex("22040a00 22047804 01 200401f8 200903000000100000 01 20040401 22040601"));
+            parse_hex("22040a00 22047805 01 200401f8 200903000000100000 01 20040401 22040601"));
 }
 
 TEST_F(FeatureNegotiationTest, CompletesWithinTheHandshake) {
@@ -101,7 +101,7 @@ TEST_F(FeatureNegotiationTest, FailsInsteadOfFallingBack) {
 }
 
 TEST_F(FeatureNegotiationTest, AcceptsNewerRobotThatAlsoOffersThisVersion) {
-  EXPECT_EQ(gateway.handle_options(PacketType::request, parse_hex("22040a00 2205 78 0403")),
+  EXPECT_EQ(gateway.handle_options(PacketType::request, parse_hex("22040a00 2205 78 0605")),
             std::nullopt);
 }
 

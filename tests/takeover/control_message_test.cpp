@@ -2,15 +2,18 @@
 
 #include "takeover/operator/relay_receiver.h"
 #include "takeover/support.h"
+#include "wire/wire_test_support.h"
 
 namespace mpdgram::takeover {
 namespace {
 
-using namespace std::string_view_literals;
+using wire::parse_hex;
+using ErrorKind = wire::DecodeError::Kind;
 
 TEST(ControlMessageTest, HasDocumentedEncoding) {
-  const std::vector<std::pair<ControlMessage, std::string_view>> cases{
-      {Unsupported{.first_byte = 0x31}, "\x30\3\x31"sv},
+  const std::vector<std::pair<ControlMessage, std::string>> cases{
+      {Unsupported{3, {ErrorKind::unknown_field, 9}, {1, 2, 3}},
+       "00 0403 0904 0402 0809 0d03010203"},
       {LeaseRequest{SessionId{7},
                     LeaseAction::release,
                     InstanceId{5},
@@ -18,61 +21,91 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
                     true,
                     6,
                     true,
-                    false,
+                    true,
                     3ms,
                     {{4, MissCause::too_slow}, {3, MissCause::robot_link_full}, 258ms, true},
-                    {259, false},
+                    {259, true},
                     "r",
                     {9},
                     4ms,
-                    {2, 3, 5, true, false, true, false}},
-       "\x31\0\0\0\0\0\0\0\7\2\0\0\0\0\0\0\0\5\0\0\0\4\1\0\0\0\0\0\0\0\6\1\0\0\0\0\3"
-       "\4\1\3\2\0\0\1\2\1\0\0\0\0\0\0\1\3\0\0\0\0\1r\0\0\0\1\11"
-       "\0\0\0\4\0\0\0\0\0\0\0\2\0\0\0\0\0\0\0\3\0\0\0\5\1\0\1\0"sv},
+                    {2, 3, 5, true, true, true, true},
+                    6},
+       "01 0407 0802 0c05 1004 1401 1806 1c01 2001 2403 2911 0504 0404 0801 0904 0403 0802 0c8202 "
+       "1001 "
+       "2d05 048302 0801 310172 350109 3804 3d0e 0402 0803 0c05 1001 1401 1801 1c01 410106"},
       {LeaseStatus{{InstanceId{5}, InstallationId{4}},
                    true,
                    2,
                    3,
                    SessionId{7},
                    258ms,
-                   false,
+                   true,
                    6,
                    3ms,
                    "o",
                    {9},
                    4ms,
                    5,
-                   true},
-       "\x32\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\4\1\0\0\0\0\0\0\0\2\0\0\0\3\0\0\0\0\0\0\0\7\0\0\1\2\0"
-       "\0\0\0\0\0\0\0\6\0\0\0\3\0\0\0\1o\0\0\0\1\11\0\0\0\4\0\0\0\5\1"sv},
-      {Command{SessionId{7}, 6, 3, to_payload("p"), 2, 5, false, true, CommandInterval{9}},
-       "\x33\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\6\3\0\0\0\1p\0\2\0\0\0\0\0\0\0\5\0\1\11"sv},
+                   true,
+                   6},
+       "02 0504 0405 0804 0801 0c02 1003 1407 188202 1c01 2006 2403 29016f 2d0109 3004 3405 3801 "
+       "3d0106"},
+      {Command{SessionId{7}, 6, 3, to_payload("p"), 2, 5, true, true, CommandInterval{9}},
+       "03 0407 0806 0c03 110170 1402 1805 1c01 2001 2409"},
       {RelayedDatagram{5, 6, 4, 3, Priority::low, to_payload("p"), RelayedPart::deferred, true,
-                       false, 7},
-       "\x34\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\4\3\2\0\0\0\1p\2\1\0\0\7"sv},
-      {RelayedReset{5, {ResetReason::timeout, true}, 6, 4},
-       "\x35\0\0\0\0\0\0\0\5\2\1\0\0\0\0\0\0\0\6\0\0\0\4"sv},
-      {GatewayAnswer{RequestProgress::forwarded, true}, "\x36\4\1"sv},
-      {RelayedLoss{5, 6, 3}, "\x39\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\3"sv},
-      {BarrierAnswer{6}, "\x3a\0\0\0\0\0\0\0\6"sv},
-      {RelayedGap{}, "\x37"sv},
-      {DropReport{Direction::uplink, MissCause::too_large, 5}, "\x38\1\4\0\0\0\5"sv}};
-  for (const auto& [message, expected_bytes] : cases) {
-    EXPECT_EQ(to_text(encode_control_message(message)), expected_bytes);
-    const ControlMessage decoded = decode_control_message(to_payload(expected_bytes)).value();
-    EXPECT_EQ(to_text(encode_control_message(decoded)), expected_bytes);
+                       true, 7},
+       "04 0405 0806 0c04 1003 1402 190170 1c02 2001 2401 2807"},
+      {RelayedReset{5, {ResetReason::timeout, true}, 6, 4}, "05 0405 0904 0402 0801 0c06 1004"},
+      {GatewayAnswer{RequestProgress::forwarded, true}, "06 0404 0801"},
+      {RelayedGap{}, "07"},
+      {DropReport{Direction::uplink, MissCause::too_large, 5}, "08 0401 0804 0c05"},
+      {RelayedLoss{5, 6, 3}, "09 0405 0806 0c03"},
+      {BarrierAnswer{6}, "0a 0406"}};
+  for (const auto& [message, text] : cases) {
+    const wire::Bytes expected_bytes = parse_hex(text);
+    EXPECT_EQ(encode_control_message(message), expected_bytes) << text;
+    EXPECT_EQ(encode_control_message(decode_control_message(expected_bytes).value()),
+              expected_bytes)
+        << text;
   }
 }
 
-TEST(ControlMessageTest, AnswersTruncationOtherVersionUnknownTypeAndInvalidFields) {
-  for (const std::string_view bytes : {"\x33\0\0"sv, "\x27"sv, "\x3f"sv, "\x36\5\0"sv,
-                                       "\x35\0\0\0\0\0\0\0\5\77\0\0\0\0\0\0\0\0\6\0\0\0\4"sv}) {
-    const auto message = decode_control_message(to_payload(bytes));
-    ASSERT_FALSE(message) << testing::PrintToString(bytes);
-    EXPECT_EQ(message.error().first_byte, bytes.front());
+TEST(ControlMessageTest, AnswerNamesWhatCannotBeDecoded) {
+  const std::vector<std::tuple<std::string, std::uint64_t, wire::DecodeError>> cases{
+      {"", 0, {}},
+      {"03 04", 3, {}},
+      {"01 31 02 720a", 1, {}},  // The name "r\n".
+      {"ac02", 300, {ErrorKind::unknown_type, 300}},
+      {"03 7e01", 3, {ErrorKind::unknown_field, 31}},
+      {"06 0405", 6, {ErrorKind::unknown_value, 1}}};
+  for (const auto& [text, expected_type, expected_error] : cases) {
+    const auto message = decode_control_message(parse_hex(text));
+    ASSERT_FALSE(message) << text;
+    EXPECT_EQ(message.error().type, expected_type) << text;
+    EXPECT_EQ(message.error().error, expected_error) << text;
   }
-  EXPECT_FALSE(decode_control_message({}));
-  EXPECT_FALSE(decode_control_message(encode_control_message(LeaseRequest{.name = "r\n"})));
+  EXPECT_THAT(
+      describe_unsupported({3, {ErrorKind::unknown_field, 31}, {0, 5, 9}}, "the robot"),
+      testing::ContainsRegex("the robot runs mpdgram 0.5.9, .* type 3 .* field 31 is unknown"));
+}
+
+TEST(ControlMessageTest, UnknownMissCauseIsOtherAndIsForwarded) {
+  const wire::Bytes bytes = parse_hex("08 0401 0840 0c05");
+  const DropReport report = decode_message_as<DropReport>(bytes).value();
+  EXPECT_EQ(report.cause, MissCause::other);
+  EXPECT_EQ(encode_control_message(report), bytes);
+}
+
+TEST(ControlMessageTest, LargestHeadersLeaveSpaceForLargestPayloadOfApplication) {
+  const std::vector<std::byte> payload(std::size_t{256} * 1024);
+  const Command command{
+      SessionId{UINT64_MAX}, UINT64_MAX, 255, payload, UINT16_MAX, UINT64_MAX, true, true,
+      CommandInterval::max()};
+  const RelayedDatagram datagram{
+      UINT64_MAX, UINT64_MAX, UINT32_MAX, 255, Priority::low, payload, RelayedPart::deferred,
+      true,       true,       UINT16_MAX};
+  EXPECT_LE(encode_control_message(command).size(), kMaxMessageSize);
+  EXPECT_LE(encode_control_message(datagram).size(), kMaxMessageSize);
 }
 
 TEST(ControlMessageTest, RejectsPayloadAbovePublicLimit) {
@@ -84,10 +117,6 @@ TEST(ControlMessageTest, RejectsPayloadAbovePublicLimit) {
                 size == kMaxMessageSize);
     }
   }
-}
-
-TEST(ControlMessageTest, DecodesUnsupportedOfAnyVersion) {
-  EXPECT_EQ(decode_message_as<Unsupported>(to_payload("\x40\4\x31"sv)).value().version, 4);
 }
 
 TEST(RelayReceiverTest, ReportsGapAndDropsOlderSequenceNumber) {

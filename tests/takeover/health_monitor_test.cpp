@@ -29,8 +29,8 @@ class HealthMonitorTest : public testing::Test {
 TEST_F(HealthMonitorTest, ReportsOutageWithinFourIntervalsAndThenRecovery) {
   run_intervals(100, 0);
   run_intervals(4, 10);
-  EXPECT_THAT(monitor.get_health().commands, FieldsAre(4, MissCause::lost));
-  EXPECT_THAT(monitor.get_health().uplink, FieldsAre(6, MissCause::lost));
+  EXPECT_THAT(monitor.get_health().commands, FieldsAre(4, MissCause::lost, testing::_));
+  EXPECT_THAT(monitor.get_health().uplink, FieldsAre(6, MissCause::lost, testing::_));
   monitor.record_reset();
   EXPECT_EQ(monitor.get_health().uplink.cause, MissCause::disconnected);
   run_intervals(51, 0);
@@ -92,7 +92,8 @@ TEST_F(HealthMonitorTest, IgnoresCommandsThatRequestOvertook) {
 TEST_F(HealthMonitorTest, NamesCauseOfMostMisses) {
   run_intervals(10, 5);
   monitor.attribute_misses({Direction::uplink, MissCause::operator_link_full, 30});
-  EXPECT_THAT(monitor.get_health().uplink, FieldsAre(50, MissCause::operator_link_full));
+  EXPECT_THAT(monitor.get_health().uplink,
+              FieldsAre(50, MissCause::operator_link_full, testing::_));
 }
 
 TEST_F(HealthMonitorTest, AttributesMissesToDistanceOnlyWhereLifetimeIsNearlyUsed) {

@@ -249,9 +249,9 @@ TEST_F(RelayTest, ReportsRefusalsOfBothLegsToOperator) {
   receive_message(kAlice, make_acquisition());
   ASSERT_EQ(operator_side.sent.size(), 2);
   EXPECT_THAT(operator_side.sent[0].decode_message<DropReport>(),
-              testing::FieldsAre(Direction::commands, MissCause::robot_link_full, 1));
+              testing::FieldsAre(Direction::commands, MissCause::robot_link_full, 1, testing::_));
   EXPECT_THAT(operator_side.sent[1].decode_message<DropReport>(),
-              testing::FieldsAre(Direction::uplink, MissCause::operator_link_full, 1));
+              testing::FieldsAre(Direction::uplink, MissCause::operator_link_full, 1, testing::_));
 }
 
 TEST_F(RelayTest, CountsOverflowOfMailbox) {

@@ -290,7 +290,7 @@ TEST_F(RelayTest, ForwardsCommandOfSupervisorBeforeGrant) {
 
 TEST_F(RelayTest, AnswersUnknownMessageButNotTheAnswer) {
   handle_delivery(make_delivery(kAlice, kControlChannel, to_payload("\x31")));
-  EXPECT_EQ(operator_side.sent.at(0).decode_message<Unsupported>().first_byte, 0x31);
+  EXPECT_EQ(operator_side.sent.at(0).decode_message<Unsupported>().type, 0x31);
   receive_message(kAlice, Unsupported{});
   EXPECT_THAT(operator_side.sent, IsEmpty());
 }

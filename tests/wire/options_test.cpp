@@ -93,39 +93,34 @@ TEST(OptionsTest, RejectsMalformedMultipathSuboptions) {
 
 TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
   const std::vector<std::pair<ControlOption, std::string>> vectors{
-      {SubflowNumber{0x10009}, "7d09 00 000000010009"},
-      {PathInfo{3, true, {'l', 't', 'e'}}, "7d07 01 13 6c7465"},
-      {AddressChallenge{0x0102030405060708}, "7d0b 02 0102030405060708"},
-      {Setting{SettingKind::weight, 5, 64}, "7d09 03 01 00000005 40"},
-      {Setting{SettingKind::relay_delay, 2, 10}, "7d09 03 02 00000002 0a"},
-      {MoveRequest{MoveCause::imbalance, 250}, "7d08 04 01 000000fa"},
-      {ReaderNotice{ChannelSet{0x201}.set(255)},
-       "7d23 0c 0102 0000000000000000000000000000 000000000000000000000000000000 80"},
-      {ServiceNotice{kLogService, 2}, "7d0b 0b 80000000 00000002"},
+      {SubflowNumber{0x10009}, "7d07 00 04898004"},
+      {PathInfo{3, true, {'l', 't', 'e'}}, "7d0c 01 0403 0801 0d036c7465"},
+      {AddressChallenge{0x0102}, "7d06 02 048202"},
+      {Setting{SettingKind::weight, 5, 64}, "7d09 03 0401 0805 0c40"},
+      {Setting{SettingKind::relay_delay, 2, 10}, "7d09 03 0402 0802 0c0a"},
+      {MoveRequest{MoveCause::imbalance, 250}, "7d08 04 0401 08fa01"},
+      {ReaderNotice{ChannelSet{0x201}}, "7d07 0c 05020102"},
+      {ReaderNotice{ChannelSet{}.set(255)}, "7d25 0c 0520" + std::string(62, '0') + "80"},
+      {ServiceNotice{kLogService, 2}, "7d0b 0b 048080808008 0802"},
       {HealthReport{258, {1, 0, 0, 2}, {{3, PathStatus::lossy, 40}}},
-       "7d3d 0e 000000000102 000000000001 000000000000 000000000000 000000000002 000000000000"
-       "000000000000 000000000000 000000000000 0003 08 28"},
+       "7d1e 0e 048202 0801 0800 0800 0802 0800 0800 0800 0800 0d06 0403 0808 0c28"},
       {OperatorNotice{OperatorPresence::searching, std::chrono::milliseconds{258}},
-       "7d06 0f 02 0102"},
-      {MoveIntent::leave, "7d04 0a 02"},
+       "7d08 0f 0402 088202"},
+      {MoveIntent::leave, "7d05 0a 0402"},
       {PathSummaries{{{258, {1, 2, 3, 6}, {LimitSummary::Kind::policed, 4, 5, 7}, 1428}},
                      {std::chrono::milliseconds{8}, std::chrono::milliseconds{9},
                       std::chrono::milliseconds{150}, 3}},
-       "7d28 0d 0008 0009 0096 0003 0102 00000001 00000002 00000003 0006 02 00000004 00000005 0007 "
-       "0594"},
-      {PathSummaries{.reorder_tolerance = std::chrono::milliseconds{17}},
-       "7d0d 0d 0000 0000 0000 0000 0011"},
+       "7d2a 0d 051a 048202 0908 0401 0802 0c03 1006 0d08 0402 0804 0c05 1007 10940b "
+       "0909 0408 0809 0c9601 1003"},
+      {PathSummaries{.reorder_tolerance = std::chrono::milliseconds{17}}, "7d05 0d 0c11"},
       {PhaseNotice{Phase::active, 0, 0, {Timestamp{2000}, std::chrono::milliseconds{150}}},
-       "7d11 06 01 000000000000 00 000007d0 0096"},
-      {PhaseNotice{Phase::leaving, 258}, "7d0a 06 02 000000000102"},
-      {PhaseNotice{Phase::leaving, 258, 5}, "7d11 06 02 000000000102 05 00000000 0000"},
-      {PhaseNotice{Phase::flushed, 258, 0, {}, 512},
-       "7d13 06 03 000000000102 00 00000000 0000 0200"},
-      {UnsupportedMessage{200}, "7d04 09 c8"},
-      {GatewayListId{258, {std::byte{9}}},
-       "7d1b 07 0000000000000102 09000000000000000000000000000000"},
-      {GatewayListFragment{true, {std::byte{9}}}, "7d05 08 01 09"},
-      {CloseReason{ResetReason::drained}, "7d04 05 06"}};
+       "7d0d 06 0401 1106 04d00f 089601"},
+      {PhaseNotice{Phase::leaving, 258, 5}, "7d0a 06 0402 088202 0c05"},
+      {PhaseNotice{Phase::flushed, 258, 0, {}, 512}, "7d0b 06 0403 088202 148004"},
+      {UnsupportedMessage{200}, "7d06 09 04c801"},
+      {GatewayListId{258, {std::byte{9}}}, "7d18 07 048202 0910 09000000000000000000000000000000"},
+      {GatewayListFragment{true, {std::byte{9}}}, "7d08 08 0401 090109"},
+      {CloseReason{ResetReason::drained}, "7d05 05 0406"}};
   for (const auto& [option, text] : vectors) {
     EXPECT_EQ(encode_options(option), parse_hex(text)) << text;
     EXPECT_EQ(decode_control_option(read_options(parse_hex(text)).at(0)), option) << text;
@@ -133,15 +128,38 @@ TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
 }
 
 TEST(OptionsTest, RejectsOutOfRangeControlValues) {
-  const std::vector<std::string> texts{"7d09 03 00 00000001 03",
-                                       "7d09 03 01 00000001 00",
-                                       "7d09 03 01 00000001 41",
-                                       "7d09 03 03 00000001 01",
-                                       "7d04 05 7f",
-                                       "7d03 06",
-                                       "7d45 01 03" + std::string(130, '6')};
+  const std::vector<std::string> texts{"7d07 03 0801 0c03",       // Profile 3.
+                                       "7d07 03 0401 0801",       // Weight 0.
+                                       "7d09 03 0401 0801 0c41",  // Weight 65.
+                                       "7d09 03 0403 0801 0c01",  // Setting kind 3.
+                                       "7d05 05 0409",            // daemon_lost.
+                                       "7d05 01 0410",            // Path priority 16.
+                                       "7d04 06 04",              // A field without a value.
+                                       "7d05 06 7e01",            // The critical field 31.
+                                       "7d46 01 0d41" + std::string(130, '6')};
   for (const std::string& text : texts) {
     EXPECT_FALSE(decode_control_option(read_options(parse_hex(text)).at(0))) << text;
+  }
+}
+
+TEST(OptionsTest, ControlMessageSkipsUnknownFieldAndReplacesUnknownReason) {
+  EXPECT_EQ(decode_control_option(read_options(parse_hex("7d08 05 047f 7d01aa")).at(0)),
+            ControlOption{CloseReason{ResetReason::closed_by_peer}});
+}
+
+TEST(OptionsTest, PathSummariesOmitOnlyThePathsThatExceedTheOption) {
+  const PathSummary typical{200, {2'500'000, 1'000'000, 1'000'000, 9000}, {}, 1500};
+  const PathSummary largest{UINT16_MAX,
+                            {UINT32_MAX, UINT32_MAX, UINT32_MAX, UINT16_MAX},
+                            {LimitSummary::Kind::policed, UINT32_MAX, UINT32_MAX, UINT16_MAX},
+                            1500};
+  const Duration time = std::chrono::seconds{1};
+  for (const auto& [path, expected_count] : {std::pair{typical, 8}, std::pair{largest, 4}}) {
+    PathSummaries summaries{.timing = {time, time, time, UINT16_MAX}, .reorder_tolerance = time};
+    summaries.paths.assign(kMaxSubflows, path);
+    const Bytes bytes = encode_options(ControlOption{summaries});
+    summaries.paths.resize(expected_count);
+    EXPECT_EQ(decode_control_option(read_options(bytes).at(0)), ControlOption{summaries});
   }
 }
 

@@ -5,6 +5,7 @@
 --
 -- The DCCP checksum is 0 in UDP (RFC 6773). Packets are recognized by their content; if another
 -- dissector claims the UDP port, add -o udp.try_heuristic_first:TRUE. Payloads are encrypted.
+-- A numbered field of a control message is absent if its value is 0.
 
 local protocol = Proto("mpdgram", "mpdgram")
 
@@ -105,6 +106,72 @@ local function define_suboptions(parsers)
       tree:add_tvb_expert_info(unknown_suboption, reader.option_range)
     end
   end
+end
+
+-- Returns a UInt64 and its range, or nil past the limit.
+local function read_varint(reader)
+  local start, value = reader.offset, UInt64(0)
+  for shift = 0, 63, 7 do
+    local byte = read_range(reader, 1)
+    if not byte then
+      return nil
+    end
+    value = value:bor(UInt64(byte:bitfield(1, 7)):lshift(shift))
+    if byte:bitfield(0, 1) == 0 then
+      return value, reader.buffer(start, reader.offset - start)
+    end
+  end
+  reader.has_failed, reader.offset = true, reader.limit
+end
+
+local unknown_field = register_field(ProtoField.uint32, "unknown_field", "Unknown field")
+
+-- Numbered fields. Each argument describes the field whose number is its position: it has `field`,
+-- `has_length` unless that is a varint, and `parse_content` for a nested message.
+local function define_fields(...)
+  local descriptions = { ... }
+  return define_repetition(function(reader, tree)
+    local key, key_range = read_varint(reader)
+    local value, range = read_varint(reader)
+    local has_length = value and key:lower() % 2 == 1
+    if has_length then
+      range = read_range(reader, value:tonumber())
+    end
+    if not range then
+      return
+    end
+    local number = key:rshift(2):lower()
+    local description = descriptions[number]
+    if not description or (description.has_length or false) ~= has_length then
+      tree:add(unknown_field, key_range, number)
+    elseif not has_length then
+      tree:add(description.field, range, value)
+    elseif description.parse_content then
+      local content = { buffer = reader.buffer, offset = reader.offset - range:len(), limit = reader.offset }
+      description.parse_content(content, tree:add(description.field, range))
+      reader.has_failed = reader.has_failed or content.has_failed
+    else
+      tree:add(description.field, range)
+    end
+  end)
+end
+
+local function describe_varint(name, label, value_names)
+  return { field = register_field(ProtoField.uint64, name, label, base.DEC, value_names) }
+end
+
+local function describe_bytes(name, label, constructor)
+  return { field = register_field(constructor or ProtoField.bytes, name, label), has_length = true }
+end
+
+local function describe_message(name, label, ...)
+  return {
+    field = register_field(ProtoField.none, name, label), has_length = true, parse_content = define_fields(...),
+  }
+end
+
+local function define_message(name, label, ...)
+  return define_option(name, label, define_fields(...))
 end
 
 local option_parsers = {}
@@ -250,52 +317,74 @@ option_parsers[124] = define_option("reset_token", "Reset Token",
   define_bytes("reset_token.token", "Token", 16))
 
 option_parsers[125] = define_suboptions({
-  [0] = define_option("subflow", "Subflow Number", define_integer("subflow.number", "Number", 6)),
-  define_option("path", "Path Info",
-    define_bits(1, { "path.metered", "Metered", 0x10 }, { "path.priority", "Priority", 0x0F }),
-    define_range(nil, register_field(ProtoField.string, "path.name", "Name"))),
-  define_option("challenge", "Address Challenge", define_bytes("challenge.token", "Token", 8)),
-  define_option("setting", "Setting",
-    define_integer("setting.kind", "Kind", 1, { [0] = "Profile", "Weight", "Relay delay" }),
-    define_integer("setting.version", "Version", 4),
-    define_integer("setting.value", "Value", 1)),
-  define_option("move", "Move Request",
-    define_integer("move.cause", "Cause", 1, { [0] = "drain", "imbalance", "overload" }),
-    define_integer("move.robot_count", "Robot count", 4)),
-  define_option("close", "Close Reason", define_integer("close.reason", "Reason", 1, {
+  [0] = define_message("subflow", "Subflow Number", describe_varint("subflow.number", "Number")),
+  define_message("path", "Path Info",
+    describe_varint("path.priority", "Priority"),
+    describe_varint("path.metered", "Metered"),
+    describe_bytes("path.name", "Name", ProtoField.string)),
+  define_message("challenge", "Address Challenge", describe_varint("challenge.token", "Token")),
+  define_message("setting", "Setting",
+    describe_varint("setting.kind", "Kind", { [0] = "Profile", "Weight", "Relay delay" }),
+    describe_varint("setting.version", "Version"),
+    describe_varint("setting.value", "Value")),
+  define_message("move", "Move Request",
+    describe_varint("move.cause", "Cause", { [0] = "drain", "imbalance", "overload" }),
+    describe_varint("move.robot_count", "Robot count")),
+  define_message("close", "Close Reason", describe_varint("close.reason", "Reason", {
     [0] = "closed", "closed_by_peer", "timeout", "gateway_failed", "peer_restarted", "superseded",
     "drained", "revoked", "protocol_error",
   })),
-  define_option("phase", "Phase Notice",
-    define_integer("phase.phase", "Phase", 1, { [0] = "standby", "active", "leaving", "flushed", "switching",
+  define_message("phase", "Phase Notice",
+    describe_varint("phase.phase", "Phase", { [0] = "standby", "active", "leaving", "flushed", "switching",
       "finished" }),
-    define_integer("phase.sent_count", "Datagrams sent", 6),
-    define_repetition(define_sequence(
-      define_integer("phase.slot_mask", "Slots in flight", 1),
-      define_integer("phase.hold_end", "Downlink hold end (10 us)", 4),
-      define_integer("phase.hold_wait_ms", "Downlink hold wait (ms)", 2),
-      define_repetition(define_integer("phase.unsettled_mask", "Unsettled channels", 2))))),
-  define_option("list_version", "Gateway List Identifier",
-    define_integer("list_version.version", "Version", 8),
-    define_bytes("list_version.digest", "Digest", 16)),
-  define_option("list_fragment", "Gateway List Fragment",
-    define_integer("list_fragment.last", "Last", 1),
-    define_bytes("list_fragment.data", "Encrypted data")),
-  define_option("unsupported", "Unsupported Message", define_integer("unsupported.subtype", "Subtype", 1)),
-  define_option("move_intent", "Move Intent", define_integer("move_intent.intent", "Intent", 1)),
-  define_option("services", "Service Notice",
-    define_integer("services.working", "Working", 4),
-    define_integer("services.failing", "Failing", 4)),
-  define_option("readers", "Reader Notice", define_bytes("readers.channels", "Channels")),
-  define_option("path_summaries", "Path Summaries", define_bytes("path_summaries.entries", "Entries")),
-  define_option("health", "Health Report", define_integer("health.missed", "Datagrams missed", 6),
-    define_bytes("health.refused", "Datagrams refused, by reason", 48),
-    define_repetition(define_sequence(define_integer("health.subflow", "Subflow", 2),
-      define_integer("health.status", "Uplink status", 1, { [8] = "lossy", [9] = "slow" }),
-      define_integer("health.loss", "Loss (%)", 1)))),
-  define_option("operator", "Operator Notice",
-    define_integer("operator.presence", "Presence", 1, { [0] = "Absent", "Present", "Searching" }),
-    define_integer("operator.rtt", "Round-trip time (ms)", 2)),
+    describe_varint("phase.sent_count", "Datagrams sent"),
+    describe_varint("phase.slot_mask", "Slots in flight"),
+    describe_message("phase.hold", "Downlink hold",
+      describe_varint("phase.hold_end", "End (10 us)"),
+      describe_varint("phase.hold_wait_ms", "Wait (ms)")),
+    describe_varint("phase.unsettled_mask", "Unsettled channels")),
+  define_message("list_version", "Gateway List Identifier",
+    describe_varint("list_version.version", "Version"),
+    describe_bytes("list_version.digest", "Digest")),
+  define_message("list_fragment", "Gateway List Fragment",
+    describe_varint("list_fragment.last", "Last"),
+    describe_bytes("list_fragment.data", "Encrypted data")),
+  define_message("unsupported", "Unsupported Message", describe_varint("unsupported.subtype", "Subtype")),
+  define_message("move_intent", "Move Intent", describe_varint("move_intent.intent", "Intent")),
+  define_message("services", "Service Notice",
+    describe_varint("services.working", "Working"),
+    describe_varint("services.failing", "Failing")),
+  define_message("readers", "Reader Notice", describe_bytes("readers.channels", "Channels")),
+  define_message("path_summaries", "Path Summaries",
+    describe_message("path_summaries.path", "Path",
+      describe_varint("path_summaries.subflow", "Subflow"),
+      describe_message("path_summaries.link", "Link",
+        describe_varint("path_summaries.link_rate", "Rate (bytes/s)"),
+        describe_varint("path_summaries.measured", "Measured (us)"),
+        describe_varint("path_summaries.throughput", "Throughput (bytes/s)"),
+        describe_varint("path_summaries.jitter", "Jitter (us)")),
+      describe_message("path_summaries.limit", "Limit",
+        describe_varint("path_summaries.limit_kind", "Kind", { [0] = "none", "congested", "policed", "window" }),
+        describe_varint("path_summaries.limit_rate", "Rate (bytes/s)"),
+        describe_varint("path_summaries.limit_size", "Size (bytes)"),
+        describe_varint("path_summaries.limit_age", "Age (ms)")),
+      describe_varint("path_summaries.mtu", "MTU")),
+    describe_message("path_summaries.timing", "Timing",
+      describe_varint("path_summaries.settlement", "Settlement (ms)"),
+      describe_varint("path_summaries.flush", "Downlink flush (ms)"),
+      describe_varint("path_summaries.min_lifetime", "Least downlink lifetime (ms)"),
+      describe_varint("path_summaries.relay_only_mask", "Channels that only an operator reads")),
+    describe_varint("path_summaries.reorder_tolerance", "Reorder tolerance (ms)")),
+  define_message("health", "Health Report",
+    describe_varint("health.missed", "Datagrams missed"),
+    describe_varint("health.refused", "Datagrams refused, for the next reason"),
+    describe_message("health.fault", "Uplink fault",
+      describe_varint("health.subflow", "Subflow"),
+      describe_varint("health.status", "Status", { [8] = "lossy", [9] = "slow" }),
+      describe_varint("health.loss", "Loss (%)"))),
+  define_message("operator", "Operator Notice",
+    describe_varint("operator.presence", "Presence", { [0] = "Absent", "Present", "Searching" }),
+    describe_varint("operator.rtt", "Round-trip time (ms)")),
 })
 
 option_parsers[126] = define_option("handshake", "Handshake", define_bytes("handshake.data", "Data"))

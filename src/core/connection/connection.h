@@ -57,6 +57,9 @@ class Connection {
   [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
                                                         Batch batch, const SendOptions& options);
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
+  [[nodiscard]] const wire::Capabilities& get_peer_capabilities() const {
+    return state_.config.peer_capabilities;
+  }
   [[nodiscard]] Transfer& get_transfer() { return state_.transfer; }
   [[nodiscard]] const Transfer& get_transfer() const { return state_.transfer; }
 

@@ -11,6 +11,7 @@
 #include "core/connection/transfer.h"
 #include "core/connection/usage_meter.h"
 #include "core/subflow/feature_negotiation.h"
+#include "core/wire/capabilities.h"
 #include "core/wire/multipath_options.h"
 
 namespace mpdgram::connection {
@@ -50,6 +51,7 @@ struct ConnectionConfig {
   wire::MpKey local_key;                    ///< The MP_KEY that this end sent.
   wire::MpKey peer_key;                     ///< The MP_KEY that the peer sent.
   std::shared_ptr<UsageMeter> usage_meter;  ///< If set, it counts the connection's traffic.
+  wire::Capabilities peer_capabilities;     ///< From the peer's Noise payload.
 };
 
 }  // namespace mpdgram::connection

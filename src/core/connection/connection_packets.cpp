@@ -131,7 +131,7 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
   const bool has_datagram = wire::has_datagram(type);
   const bool is_for_transfer =
       scanned.has_transfer_options && (has_datagram || type == PacketType::ack);
-  if (!is_for_transfer || scanned.has_other_options || !path.is_in_service || !is_established())
+  if (!is_for_transfer || scanned.has_control_options || !path.is_in_service || !is_established())
       [[unlikely]] {
     // An address challenge answers a packet from a new address, where no acknowledgement goes yet.
     const bool is_challenge =

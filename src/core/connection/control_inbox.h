@@ -24,6 +24,9 @@ class ControlInbox {
   void write_confirmations(wire::ByteWriter& writer);
 
  private:
+  template <typename WriteOption>
+  void queue_group(std::uint64_t sequence, WriteOption write_option);
+
   boost::container::flat_map<Subject, std::uint64_t> latest_sequences_;
   wire::MpConfirm pending_;
   bool is_peer_retransmitting_ = false;

@@ -27,7 +27,7 @@ class ControlDecoder {
     if (option.type == wire::OptionType::control && !option.body.empty()) {
       const bool is_valid = store_variant(wire::decode_control_option(option));
       if (!is_valid) {
-        result_.unsupported_message = {std::to_integer<std::uint8_t>(option.body.front())};
+        result_.unsupported_message = {wire::ByteReader{option.body}.read_varint()};
       }
       return is_valid;
     }
@@ -85,6 +85,14 @@ class ControlDecoder {
   ReceivedMessage* preceding_message_ = nullptr;
 };
 
+/// Any other option that is no valid transfer option is ignored.
+bool concerns_control_plane(const wire::Option& option) {
+  using enum wire::OptionType;
+  return option.is_mandatory || option.type == mandatory || option.type == multipath ||
+         option.type == control || option.type == init_cookie ||
+         wire::is_feature_option(option.type);
+}
+
 }  // namespace
 
 ScannedOptions scan_options(std::span<const std::byte> options,
@@ -97,8 +105,8 @@ ScannedOptions scan_options(std::span<const std::byte> options,
     } else if (wire::decode_transfer_option(static_cast<std::uint8_t>(option->type), option->body,
                                             transfer_options)) {
       result.has_transfer_options = true;
-    } else {
-      result.has_other_options = true;
+    } else if (concerns_control_plane(*option)) {
+      result.has_control_options = true;
     }
   }
   return result;

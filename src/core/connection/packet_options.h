@@ -15,8 +15,9 @@ namespace mpdgram::connection {
 struct ScannedOptions {
   std::optional<std::uint64_t> multipath_sequence;
   bool has_transfer_options = false;
-  /// Whether the packet has any option besides MP_SEQ and valid transfer options.
-  bool has_other_options = false;
+  /// Whether the packet has an option for decode_control_options. An unknown one is none, unless
+  /// it is mandatory.
+  bool has_control_options = false;
 };
 
 /// Finds the MP_SEQ among `options`, and decodes the transfer options into `transfer_options`.
@@ -50,7 +51,7 @@ struct ControlOptions {
   std::optional<std::uint64_t> challenge_token;
   ResetReason close_reason = ResetReason::closed;
   boost::container::static_vector<ReceivedMessage, kMaxMessageCount> messages;
-  /// The answer to a control option with an unknown subtype or value.
+  /// The answer to a control option that cannot be decoded.
   std::optional<wire::UnsupportedMessage> unsupported_message;
 };
 

@@ -129,6 +129,13 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
 
   std::set<PeerId> take_waiting_robots() override { return std::exchange(get_waiting_peers(), {}); }
 
+  [[nodiscard]] wire::Capabilities get_peer_capabilities(PeerId peer) const override {
+    const endpoint::Session* session =
+        get_sessions().find_session(robots_[peer].destination.connection_id);
+    return session != nullptr ? session->get_connection().get_peer_capabilities()
+                              : wire::Capabilities{};
+  }
+
   [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
     const endpoint::Session* session =
         get_sessions().find_session(robots_[robot].destination.connection_id);

@@ -16,6 +16,7 @@
 #include "core/gateway/peer_changes.h"
 #include "core/gateway/service_monitor.h"
 #include "core/gateway/service_states.h"
+#include "core/wire/capabilities.h"
 #include "mpdgram/gateway.h"
 
 namespace mpdgram::gateway {
@@ -58,6 +59,8 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual std::set<PeerId> take_waiting_robots() = 0;
   /// Returns true if datagrams to `robot` wait for transmission.
   [[nodiscard]] virtual bool has_queued_datagrams(PeerId robot) const = 0;
+  /// Returns what `peer` has announced on its current connection. It is empty without one.
+  [[nodiscard]] virtual wire::Capabilities get_peer_capabilities(PeerId peer) const = 0;
   virtual void set_downlink_source(TimePoint now, PeerId robot, DownlinkSource source) = 0;
   virtual void set_application_channels(TimePoint now, PeerId robot,
                                         const ChannelSet& channels) = 0;

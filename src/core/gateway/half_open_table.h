@@ -22,7 +22,7 @@ struct HalfOpenHandshake {
   ConnectionId request_id{};
   endpoint::SessionSetup setup;
   crypto::Secret header_key;
-  handshake::NoiseResponse response{};
+  handshake::NoiseMessage response{};
   /// The host whose cookie admitted the Request beyond its robot's rate limit, if any.
   SocketAddress validated_host;
   TimePoint expiry_time;

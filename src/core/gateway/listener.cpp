@@ -233,7 +233,7 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     send_rejection({handshake::RejectionCode::unauthorized});
     return DropReason::unauthorized_key;
   }
-  if (!payload.is_supported()) {
+  if (!request.content.is_supported) {
     send_rejection({handshake::RejectionCode::unsupported});
     return DropReason::unsupported_version;
   }
@@ -317,7 +317,7 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
     id = handshake::draw_connection_id(handshake::get_steering_byte(header.connection_id), random_);
   } while (sessions_.contains(id) || half_open_.find_by_connection_id(id) != nullptr);
 
-  handshake::NoiseResponse response{};
+  handshake::NoiseMessage response{};
   const auto secret = handshake::seal_response(
       request.noise, {id, request.key.compute_reset_token(id)}, response, random_);
   connection::ConnectionConfig config{
@@ -327,7 +327,8 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
                    .policy = policy_,
                    .random_seed = random_.draw_integer()},
       .local_key = handshake::make_multipath_key(handshake::get_multipath_identifier(id), response),
-      .peer_key = *wire::find_multipath_option<wire::MpKey>(input.view.options)};
+      .peer_key = *wire::find_multipath_option<wire::MpKey>(input.view.options),
+      .peer_capabilities = payload.capabilities};
   config.transfer.policy.profile = payload.profile;
   config.transfer.policy.weight = payload.weight;
   const PacketNumber number = subflow::draw_initial_sequence_number(random_);

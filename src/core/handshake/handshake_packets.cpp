@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
+#include "core/wire/field_codec.h"
+
 namespace mpdgram::handshake {
 namespace {
 
 using wire::OptionType;
 using wire::PacketType;
-
-constexpr std::size_t kRejectionSize = 33;
-constexpr std::size_t kMaxRejectionSize = kRejectionSize + SealedListPart::static_capacity;
 
 template <typename WriteOptions>
 HandshakePacket encode_packet(const wire::PacketHeader& header, WriteOptions write_options) {
@@ -47,9 +46,10 @@ void write_probe_option(wire::ByteWriter& writer) {
 
 /// MP_KEY takes the start of `message`. The handshake option takes `prefix` and the remainder.
 void write_noise_message(std::uint32_t multipath_identifier, crypto::ByteView prefix,
-                         crypto::ByteView message, wire::ByteWriter& writer) {
+                         const NoiseMessage& message, wire::ByteWriter& writer) {
   wire::encode_option(make_multipath_key(multipath_identifier, message), writer);
-  const auto remainder = message.subspan(wire::kExperimentalKeySize);
+  const auto remainder =
+      std::span{message.data(), message.size()}.subspan(wire::kExperimentalKeySize);
   wire::begin_option(OptionType::handshake, prefix.size() + remainder.size(), writer);
   writer.write_bytes(prefix);
   writer.write_bytes(remainder);
@@ -58,25 +58,27 @@ void write_noise_message(std::uint32_t multipath_identifier, crypto::ByteView pr
 /// Reverses write_noise_message, and returns the multipath identifier.
 std::optional<std::uint32_t> read_noise_message(const wire::PacketView& view,
                                                 std::span<std::byte> prefix,
-                                                std::span<std::byte> message) {
+                                                NoiseMessage& message) {
   const auto key = wire::find_multipath_option<wire::MpKey>(view.options);
   const auto body = wire::find_option(view.options, OptionType::handshake);
-  const auto remainder = message.subspan(wire::kExperimentalKeySize);
   if (!key || key->key_type != wire::KeyType::experimental || !body ||
-      body->size() != prefix.size() + remainder.size()) {
+      body->size() < prefix.size() ||
+      key->key_data.size() + body->size() - prefix.size() > kMaxNoiseMessageSize) {
     return std::nullopt;
   }
-  std::ranges::copy(key->key_data, message.begin());
   std::ranges::copy(body->first(prefix.size()), prefix.begin());
-  std::ranges::copy(body->last(remainder.size()), remainder.begin());
+  message.assign(key->key_data.begin(), key->key_data.end());
+  std::ranges::copy(body->subspan(prefix.size()), std::back_inserter(message));
   return key->connection_identifier;
 }
 
 }  // namespace
 
-wire::MpKey make_multipath_key(std::uint32_t multipath_identifier, crypto::ByteView noise_message) {
-  const auto key_data = noise_message.first(wire::kExperimentalKeySize);
-  return {multipath_identifier, wire::KeyType::experimental, {key_data.begin(), key_data.end()}};
+wire::MpKey make_multipath_key(std::uint32_t multipath_identifier,
+                               const NoiseMessage& noise_message) {
+  return {multipath_identifier,
+          wire::KeyType::experimental,
+          {noise_message.begin(), noise_message.begin() + wire::kExperimentalKeySize}};
 }
 
 std::uint32_t get_multipath_identifier(ConnectionId connection_id) {
@@ -130,14 +132,10 @@ HandshakePacket encode_reset(const wire::PacketHeader& received, const wire::Res
 }
 
 HandshakePacket encode_rejection(const wire::PacketHeader& request, const Rejection& rejection) {
-  std::array<std::byte, kMaxRejectionSize> buffer{};
-  const auto body = std::span{buffer}.first(kRejectionSize + rejection.list_part.size());
-  wire::ByteWriter writer{body};
-  writer.write_integer<1>(static_cast<std::uint8_t>(rejection.code));
-  writer.write_integer<8>(rejection.highest_epoch);
-  writer.write_integer<8>(rejection.list_id.version);
-  writer.write_bytes(rejection.list_id.digest);
-  writer.write_bytes({rejection.list_part.data(), rejection.list_part.size()});
+  std::array<std::byte, wire::kMaxOptionBodySize> buffer{};
+  wire::ByteWriter writer{buffer};
+  wire::encode_fields(rejection, writer);
+  const auto body = std::span{buffer}.first(writer.get_size());
   const auto code = rejection.code == RejectionCode::full ? wire::ResetCode::too_busy
                                                           : wire::ResetCode::connection_refused;
   return encode_reset(request, {code}, {.type = OptionType::handshake, .body = body});
@@ -156,7 +154,7 @@ std::optional<RequestContent> decode_request(const wire::PacketView& view) {
 }
 
 std::optional<ResponseContent> decode_response(const wire::PacketView& view) {
-  NoiseResponse message{};
+  NoiseMessage message{};
   const auto multipath_identifier = read_noise_message(view, {}, message);
   const auto cookie = find_cookie(view);
   if (!multipath_identifier || !cookie) {
@@ -167,17 +165,8 @@ std::optional<ResponseContent> decode_response(const wire::PacketView& view) {
 
 std::optional<Rejection> decode_rejection(const wire::PacketView& view) {
   const auto body = wire::find_option(view.options, OptionType::handshake);
-  if (!body || body->size() < kRejectionSize || body->size() > kMaxRejectionSize) {
-    return std::nullopt;
-  }
-  wire::ByteReader reader{*body};
-  Rejection rejection{reader.read_integer<RejectionCode>(),
-                      reader.read_integer<Epoch>(),
-                      {reader.read_integer<std::uint64_t>()}};
-  auto& digest = rejection.list_id.digest;
-  std::ranges::copy(reader.read_bytes(digest.size()), digest.begin());
-  rejection.list_part.assign(body->begin() + kRejectionSize, body->end());
-  if (rejection.code > RejectionCode::list_query || rejection.highest_epoch > kMaxRememberedEpoch) {
+  Rejection rejection;
+  if (!body || wire::decode_fields(*body, rejection)) {
     return std::nullopt;
   }
   return rejection;

@@ -12,7 +12,7 @@
 
 namespace mpdgram::handshake {
 
-inline constexpr std::size_t kMaxHandshakePacketSize = 384;
+inline constexpr std::size_t kMaxHandshakePacketSize = 512;
 inline constexpr std::size_t kCookieSize = 8 + crypto::kTagSize;
 using HandshakePacket = boost::container::static_vector<std::byte, kMaxHandshakePacketSize>;
 /// The body of an Init Cookie option: the time on the gateway's clock, and a MAC.
@@ -20,13 +20,13 @@ using Cookie = std::array<std::byte, kCookieSize>;
 
 struct RequestContent {
   crypto::Cipher cipher = crypto::Cipher::aes_256_gcm;
-  NoiseRequest message{};
+  NoiseMessage message{};
   std::optional<Cookie> cookie;
 };
 
 struct ResponseContent {
   std::uint32_t multipath_identifier = 0;
-  NoiseResponse message{};
+  NoiseMessage message{};
   Cookie cookie{};
 };
 
@@ -36,21 +36,29 @@ enum class RejectionCode : std::uint8_t {
   full,
   draining,
   stale_epoch,
-  unsupported,  ///< The Request's payload has a value that the gateway does not know.
+  unsupported,  ///< The gateway cannot decode the Request's payload.
   declined,     ///< The robot follows a migration offer, and this gateway is no better.
   list_query,   ///< The answer to a Request with kListQueryEpoch.
 };
+constexpr wire::EnumRange<RejectionCode> get_enum_range(RejectionCode /*value*/) {
+  return {.last = RejectionCode::list_query, .fallback = RejectionCode::unsupported};
+}
 
 struct Rejection {
   RejectionCode code = RejectionCode::unauthorized;
   Epoch highest_epoch = 0;      ///< For `stale_epoch`: the robot must exceed it.
   wire::GatewayListId list_id;  ///< For `list_query`: the list that the gateway publishes.
   SealedListPart list_part;     ///< For `list_query`: the requested part of that list.
+
+  [[nodiscard]] bool is_valid() const { return highest_epoch <= kMaxRememberedEpoch; }
+  using Fields =
+      wire::FieldList<wire::Field<1, &Rejection::code>, wire::Field<2, &Rejection::highest_epoch>,
+                      wire::Field<3, &Rejection::list_id>, wire::Field<4, &Rejection::list_part>>;
 };
 
 /// Returns the MP_KEY option whose key data is the start of `noise_message`.
 [[nodiscard]] wire::MpKey make_multipath_key(std::uint32_t multipath_identifier,
-                                             crypto::ByteView noise_message);
+                                             const NoiseMessage& noise_message);
 /// Returns the Connection Identifier of MP_KEY and MP_JOIN for the end that chose `connection_id`.
 [[nodiscard]] std::uint32_t get_multipath_identifier(ConnectionId connection_id);
 
@@ -71,7 +79,7 @@ struct Rejection {
 [[nodiscard]] HandshakePacket encode_rejection(const wire::PacketHeader& request,
                                                const Rejection& rejection);
 
-/// Returns nothing for an unknown cipher or message size too.
+/// Returns nothing for an unknown cipher too.
 [[nodiscard]] std::optional<RequestContent> decode_request(const wire::PacketView& view);
 [[nodiscard]] std::optional<ResponseContent> decode_response(const wire::PacketView& view);
 [[nodiscard]] std::optional<Rejection> decode_rejection(const wire::PacketView& view);

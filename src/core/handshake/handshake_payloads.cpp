@@ -3,25 +3,44 @@
 #include <algorithm>
 #include <cassert>
 
-#include "core/wire/byte_io.h"
+#include "core/wire/base_schemas.h"
+#include "core/wire/field_codec.h"
 
 namespace mpdgram::handshake {
 namespace {
 
 constexpr unsigned kSteeringByteShift = 56;
-constexpr std::uint64_t kUnverifiedEpochFlag = std::uint64_t{1} << 63U;
 
-SoftwareVersion read_software_version(wire::ByteReader& reader) {
-  SoftwareVersion version{};
-  std::ranges::generate(version, [&] { return reader.read_integer<std::uint8_t>(); });
-  return version;
+/// The payload of a Noise message. It is wiped, because a Request's has the header key.
+class Plaintext {
+ public:
+  explicit Plaintext(std::size_t size) : bytes_(size) {}
+  Plaintext(const Plaintext&) = delete;
+  Plaintext& operator=(const Plaintext&) = delete;
+  ~Plaintext() { crypto::wipe_bytes(get_bytes()); }
+
+  [[nodiscard]] std::span<std::byte> get_bytes() { return {bytes_.data(), bytes_.size()}; }
+
+ private:
+  NoiseMessage bytes_;
+};
+
+/// Sizes `message`, and returns the result of `write_message(plaintext, message)`.
+template <typename Payload, typename WriteMessage>
+auto seal_payload(const Payload& payload, std::size_t overhead, NoiseMessage& message,
+                  WriteMessage write_message) {
+  Plaintext plaintext{wire::get_fields_size(payload)};
+  wire::ByteWriter writer{plaintext.get_bytes()};
+  wire::encode_fields(payload, writer);
+  message.resize(overhead + writer.get_size());
+  return write_message(plaintext.get_bytes(), std::span{message.data(), message.size()});
 }
 
 }  // namespace
 
-bool RequestPayload::is_supported() const {
-  return epoch <= kMaxEpoch && profile <= Profile::economy && weight >= 1 && weight <= kMaxWeight &&
-         (!migration_offer || migration_offer->cause <= wire::MoveCause::fault);
+bool RequestPayload::is_valid() const {
+  return epoch <= kMaxEpoch && weight >= 1 && weight <= kMaxWeight &&
+         (!migration_offer || migration_offer->cause != wire::MoveCause::drain);
 }
 
 std::array<std::byte, 16> make_prologue(ConnectionId request_id) {
@@ -32,82 +51,48 @@ std::array<std::byte, 16> make_prologue(ConnectionId request_id) {
   return prologue;
 }
 
-NoiseRequest seal_request(crypto::NoiseInitiator& noise, const RequestPayload& payload) {
-  std::array<std::byte, RequestPayload::kSize> plaintext{};
-  wire::ByteWriter writer{plaintext};
-  writer.write_integer<8>(payload.epoch | (payload.is_epoch_unverified ? kUnverifiedEpochFlag : 0));
-  writer.write_integer<1>(static_cast<std::uint8_t>(payload.profile));
-  writer.write_integer<1>(payload.weight);
-  writer.write_bytes(payload.header_key.bytes);
-  const MigrationOffer move = payload.migration_offer.value_or(MigrationOffer{});
-  writer.write_integer<1>(static_cast<std::uint8_t>(move.cause));
-  if (payload.epoch == kListQueryEpoch) {
-    writer.write_integer<4>(payload.list_part_number);
-    writer.write_integer<1>(static_cast<std::uint8_t>(payload.confirms_list_answer));
-  } else {
-    writer.write_integer<4>(move.robot_count);
-    writer.write_integer<1>(move.gateway_count);
-  }
-  writer.write_integer<4>(move.services.working);
-  writer.write_integer<4>(move.services.failing);
-  writer.write_bytes(std::as_bytes(std::span{payload.software_version}));
-  NoiseRequest message{};
-  [[maybe_unused]] const bool is_key_valid = noise.write_request(plaintext, message);
+NoiseMessage seal_request(crypto::NoiseInitiator& noise, const RequestPayload& payload) {
+  NoiseMessage message;
+  [[maybe_unused]] const bool is_key_valid = seal_payload(
+      payload, crypto::kNoiseRequestOverhead, message,
+      [&](auto plaintext, auto output) { return noise.write_request(plaintext, output); });
   assert(is_key_valid);
-  crypto::wipe_bytes(plaintext);
   return message;
 }
 
 std::optional<OpenedRequest> open_request(crypto::NoiseResponder& noise,
-                                          const NoiseRequest& message) {
-  std::array<std::byte, RequestPayload::kSize> plaintext{};
-  const auto robot_key = noise.read_request(message, plaintext);
-  wire::ByteReader reader{plaintext};
-  const auto epoch_field = reader.read_integer<std::uint64_t>();
-  RequestPayload payload{.epoch = epoch_field & ~kUnverifiedEpochFlag,
-                         .profile = reader.read_integer<Profile>(),
-                         .weight = reader.read_integer<std::uint8_t>(),
-                         .is_epoch_unverified = (epoch_field & kUnverifiedEpochFlag) != 0};
-  std::ranges::copy(reader.read_bytes(crypto::kSecretSize), payload.header_key.bytes.begin());
-  const MigrationOffer move{
-      reader.read_integer<wire::MoveCause>(),
-      reader.read_integer<std::uint32_t>(),
-      reader.read_integer<std::uint8_t>(),
-      {reader.read_integer<wire::ServiceSet>(), reader.read_integer<wire::ServiceSet>()}};
-  if (payload.epoch == kListQueryEpoch) {
-    payload.list_part_number = move.robot_count;
-    payload.confirms_list_answer = move.gateway_count != 0;
-  } else if (move.cause != wire::MoveCause::drain) {
-    payload.migration_offer = move;
+                                          const NoiseMessage& message) {
+  if (message.size() < crypto::kNoiseRequestOverhead) {
+    return std::nullopt;
   }
-  payload.software_version = read_software_version(reader);
-  crypto::wipe_bytes(plaintext);
+  Plaintext plaintext{message.size() - crypto::kNoiseRequestOverhead};
+  const auto robot_key =
+      noise.read_request({message.data(), message.size()}, plaintext.get_bytes());
   if (!robot_key) {
     return std::nullopt;
   }
-  return OpenedRequest{*robot_key, payload};
+  OpenedRequest request{*robot_key};
+  request.is_supported = !wire::decode_fields(plaintext.get_bytes(), request.payload);
+  return request;
 }
 
 crypto::ConnectionSecret seal_response(crypto::NoiseResponder& noise,
-                                       const ResponsePayload& payload, NoiseResponse& message,
+                                       const ResponsePayload& payload, NoiseMessage& message,
                                        RandomSource& random) {
-  std::array<std::byte, ResponsePayload::kSize> plaintext{};
-  wire::ByteWriter writer{plaintext};
-  writer.write_integer<8>(static_cast<std::uint64_t>(payload.connection_id));
-  writer.write_bytes(payload.reset_token);
-  writer.write_bytes(std::as_bytes(std::span{payload.software_version}));
-  return noise.write_response(plaintext, message, random);
+  return seal_payload(
+      payload, crypto::kNoiseResponseOverhead, message,
+      [&](auto plaintext, auto output) { return noise.write_response(plaintext, output, random); });
 }
 
 std::optional<OpenedResponse> open_response(const crypto::NoiseInitiator& noise,
-                                            const NoiseResponse& message) {
-  std::array<std::byte, ResponsePayload::kSize> plaintext{};
-  const auto secret = noise.read_response(message, plaintext);
-  wire::ByteReader reader{plaintext};
-  ResponsePayload payload{.connection_id = reader.read_integer<ConnectionId>()};
-  std::ranges::copy(reader.read_bytes(crypto::kTagSize), payload.reset_token.begin());
-  payload.software_version = read_software_version(reader);
-  if (!secret || payload.connection_id == ConnectionId{}) {
+                                            const NoiseMessage& message) {
+  if (message.size() < crypto::kNoiseResponseOverhead) {
+    return std::nullopt;
+  }
+  Plaintext plaintext{message.size() - crypto::kNoiseResponseOverhead};
+  const auto secret = noise.read_response({message.data(), message.size()}, plaintext.get_bytes());
+  ResponsePayload payload;
+  if (!secret || wire::decode_fields(plaintext.get_bytes(), payload)) {
     return std::nullopt;
   }
   return OpenedResponse{*secret, payload};

@@ -2,12 +2,17 @@
 
 // What the two Noise messages carry, and the values that both ends derive from public keys.
 
+#include <algorithm>
 #include <optional>
+
+#include <boost/container/static_vector.hpp>
 
 #include "base/log_record.h"
 #include "base/software_version.h"
 #include "core/crypto/noise.h"
+#include "core/wire/capabilities.h"
 #include "core/wire/control_options.h"
+#include "core/wire/multipath_options.h"
 #include "mpdgram/policy.h"
 
 namespace mpdgram::handshake {
@@ -27,10 +32,23 @@ struct MigrationOffer {
   std::uint32_t robot_count = 0;   ///< How many robots the offering gateway has.
   std::uint8_t gateway_count = 0;  ///< How many gateways the robot knows, both of these included.
   wire::ServiceNotice services;    ///< The offering gateway's latest notice.
+
+  using Fields = wire::FieldList<
+      wire::Field<1, &MigrationOffer::cause>, wire::Field<2, &MigrationOffer::robot_count>,
+      wire::Field<3, &MigrationOffer::gateway_count>, wire::Field<4, &MigrationOffer::services>>;
+};
+
+/// The conversion of a field that is a key.
+struct AsKeyBytes {
+  using Encoded = std::span<const std::byte>;
+
+  static Encoded to_encoded(const crypto::Secret& key) { return key.bytes; }
+  static void from_encoded(Encoded bytes, crypto::Secret& key) {
+    std::copy_n(bytes.begin(), std::min(bytes.size(), key.bytes.size()), key.bytes.begin());
+  }
 };
 
 struct RequestPayload {
-  static constexpr std::size_t kSize = 27 + crypto::kSecretSize;
   Epoch epoch = 0;
   Profile profile = Profile::resilient;
   std::uint8_t weight = 1;
@@ -46,48 +64,68 @@ struct RequestPayload {
   bool is_epoch_unverified = false;
   /// With kListQueryEpoch: the robot has received this gateway's answer to its previous query.
   bool confirms_list_answer = false;
+  wire::Capabilities capabilities = wire::get_own_capabilities();
 
-  /// Returns false if a field has a value that this version does not define.
-  [[nodiscard]] bool is_supported() const;
+  [[nodiscard]] bool is_valid() const;
+  using Fields = wire::FieldList<wire::Field<1, &RequestPayload::epoch>,
+                                 wire::Field<2, &RequestPayload::profile>,
+                                 wire::Field<3, &RequestPayload::weight>,
+                                 wire::Field<4, &RequestPayload::header_key, AsKeyBytes>,
+                                 wire::Field<5, &RequestPayload::migration_offer>,
+                                 wire::Field<6, &RequestPayload::software_version>,
+                                 wire::Field<7, &RequestPayload::list_part_number>,
+                                 wire::Field<8, &RequestPayload::is_epoch_unverified>,
+                                 wire::Field<9, &RequestPayload::confirms_list_answer>,
+                                 wire::Field<10, &RequestPayload::capabilities>>;
 };
 
 struct ResponsePayload {
-  static constexpr std::size_t kSize = 11 + crypto::kTagSize;
   /// Replaces the identifier that the robot chose for its Request.
   ConnectionId connection_id{};
   crypto::Tag reset_token{};
   SoftwareVersion software_version = get_software_version();
+  wire::Capabilities capabilities = wire::get_own_capabilities();
+
+  [[nodiscard]] bool is_valid() const { return connection_id != ConnectionId{}; }
+  using Fields = wire::FieldList<wire::Field<1, &ResponsePayload::connection_id>,
+                                 wire::Field<2, &ResponsePayload::reset_token>,
+                                 wire::Field<3, &ResponsePayload::software_version>,
+                                 wire::Field<4, &ResponsePayload::capabilities>>;
 };
 
-using NoiseRequest = std::array<std::byte, crypto::kNoiseRequestOverhead + RequestPayload::kSize>;
-using NoiseResponse =
-    std::array<std::byte, crypto::kNoiseResponseOverhead + ResponsePayload::kSize>;
+/// A Noise message fills the key data of MP_KEY, and then the handshake option after its prefix.
+inline constexpr std::size_t kMaxNoiseMessageSize =
+    wire::kExperimentalKeySize + wire::kMaxOptionBodySize - 1;
+using NoiseMessage = boost::container::static_vector<std::byte, kMaxNoiseMessageSize>;
 
 /// Returns the Noise prologue, which binds a handshake to this protocol and to `request_id`.
 [[nodiscard]] std::array<std::byte, 16> make_prologue(ConnectionId request_id);
 
 /// The gateway's key must be valid.
-[[nodiscard]] NoiseRequest seal_request(crypto::NoiseInitiator& noise,
+[[nodiscard]] NoiseMessage seal_request(crypto::NoiseInitiator& noise,
                                         const RequestPayload& payload);
 
 struct OpenedRequest {
   PublicKey robot_key;
   RequestPayload payload;
+  /// If false, `payload` could not be decoded, and only its `header_key` may be used.
+  bool is_supported = false;
 };
 /// Returns nothing if `message` is not authentic.
 [[nodiscard]] std::optional<OpenedRequest> open_request(crypto::NoiseResponder& noise,
-                                                        const NoiseRequest& message);
+                                                        const NoiseMessage& message);
 
 [[nodiscard]] crypto::ConnectionSecret seal_response(crypto::NoiseResponder& noise,
                                                      const ResponsePayload& payload,
-                                                     NoiseResponse& message, RandomSource& random);
+                                                     NoiseMessage& message, RandomSource& random);
 
 struct OpenedResponse {
   crypto::ConnectionSecret secret;
   ResponsePayload payload;
 };
+/// Returns nothing if `message` is not authentic or cannot be decoded.
 [[nodiscard]] std::optional<OpenedResponse> open_response(const crypto::NoiseInitiator& noise,
-                                                          const NoiseResponse& message);
+                                                          const NoiseMessage& message);
 
 /// Returns the key of the MAC by which a Request shows that its sender knows `gateway_key`.
 [[nodiscard]] crypto::Secret derive_gateway_mac_key(const PublicKey& gateway_key);

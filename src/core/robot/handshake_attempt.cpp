@@ -117,7 +117,8 @@ HandshakeAttempt::Reply HandshakeAttempt::handle_response(const Request& request
       .transfer = config_,
       .local_key = handshake::make_multipath_key(handshake::get_multipath_identifier(request_id_),
                                                  content_.message),
-      .peer_key = handshake::make_multipath_key(content->multipath_identifier, content->message)};
+      .peer_key = handshake::make_multipath_key(content->multipath_identifier, content->message),
+      .peer_capabilities = response_->payload.capabilities};
   const connection::FirstSubflow first_subflow{
       .route = request.route,
       .initial_sent = initial_number_,

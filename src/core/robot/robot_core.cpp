@@ -126,6 +126,12 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     }
   }
 
+  [[nodiscard]] wire::Capabilities get_peer_capabilities() const override {
+    const endpoint::Session* current = find_current_session();
+    return current != nullptr ? current->get_connection().get_peer_capabilities()
+                              : wire::Capabilities{};
+  }
+
   [[nodiscard]] bool has_queued_datagrams() const override {
     const endpoint::Session* current = find_current_session();
     return !held_.empty() ||

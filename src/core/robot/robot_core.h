@@ -11,6 +11,7 @@
 #include "core/endpoint/endpoint_core.h"
 #include "core/membership/membership.h"
 #include "core/robot/gateway_table.h"
+#include "core/wire/capabilities.h"
 #include "mpdgram/policy.h"
 
 namespace mpdgram::robot {
@@ -77,6 +78,8 @@ class RobotCore : public endpoint::EndpointCore {
                                                 const SendOptions& options) = 0;
   virtual void set_relay_delay(Duration delay) = 0;
   [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
+  /// Returns what the current gateway has announced. It is empty without a connection.
+  [[nodiscard]] virtual wire::Capabilities get_peer_capabilities() const = 0;
   virtual void set_operator_contact(OperatorContact contact) = 0;
   [[nodiscard]] virtual bool is_preparing_move() const = 0;
   virtual void set_move_permitted(bool is_permitted) = 0;

@@ -12,7 +12,7 @@
 namespace mpdgram::subflow {
 
 /// The version of the private options that this implementation speaks.
-inline constexpr std::uint8_t kExtensionVersion = 4;
+inline constexpr std::uint8_t kExtensionVersion = 5;
 /// The local Sequence Window. Packets are authenticated, so a wide window admits no forgery, and a
 /// sender of 10,000 packets/s stays inside it through a blackhole of more than a minute.
 inline constexpr std::uint64_t kSequenceWindow = std::uint64_t{1} << 20U;

@@ -10,6 +10,7 @@
 
 #include "base/channel_set.h"
 #include "base/operator_presence.h"
+#include "core/wire/fields.h"
 #include "core/wire/options.h"
 #include "core/wire/path_summary.h"
 #include "core/wire/transfer_options.h"
@@ -23,6 +24,9 @@ namespace mpdgram::wire {
 /// that the priority applies to instead of the carrying one.
 struct SubflowNumber {
   std::uint64_t number = 0;  ///< 48 bits. The low 16 are the subflow identifier.
+
+  [[nodiscard]] bool is_valid() const { return number <= kSequenceMask; }
+  using Fields = FieldList<Field<1, &SubflowNumber::number>>;
   friend bool operator==(const SubflowNumber&, const SubflowNumber&) = default;
 };
 
@@ -33,16 +37,25 @@ struct PathInfo {
   std::uint8_t priority = kDefaultPathPriority;
   bool is_metered = false;
   boost::container::static_vector<char, kMaxPathNameSize> name;
+
+  [[nodiscard]] bool is_valid() const { return priority <= kMaxPathPriority; }
+  using Fields = FieldList<Field<1, &PathInfo::priority>, Field<2, &PathInfo::is_metered>,
+                           Field<3, &PathInfo::name>>;
   friend bool operator==(const PathInfo&, const PathInfo&) = default;
 };
 
 /// Sent in a Sync to a new address of the robot, and echoed in the SyncAck.
 struct AddressChallenge {
   std::uint64_t token = 0;
+
+  using Fields = FieldList<Field<1, &AddressChallenge::token>>;
   friend bool operator==(const AddressChallenge&, const AddressChallenge&) = default;
 };
 
 enum class SettingKind : std::uint8_t { profile, weight, relay_delay };
+constexpr EnumRange<SettingKind> get_enum_range(SettingKind /*value*/) {
+  return {.last = SettingKind::relay_delay};
+}
 inline constexpr std::size_t kSettingKindCount = 3;
 inline constexpr Duration kRelayDelayUnit = std::chrono::milliseconds{4};
 
@@ -51,17 +64,27 @@ struct Setting {
   SettingKind kind = SettingKind::profile;
   std::uint32_t version = 0;
   std::uint8_t value = 0;
+
+  [[nodiscard]] bool is_valid() const;
+  using Fields =
+      FieldList<Field<1, &Setting::kind>, Field<2, &Setting::version>, Field<3, &Setting::value>>;
   friend bool operator==(const Setting&, const Setting&) = default;
 };
 
 /// A robot must follow a `drain`. The other causes are migration offers. The robot makes an
 /// offer with the cause `fault` by itself, after a ServiceNotice.
 enum class MoveCause : std::uint8_t { drain, imbalance, overload, fault };
+constexpr EnumRange<MoveCause> get_enum_range(MoveCause /*value*/) {
+  return {.last = MoveCause::fault};
+}
 
 /// The gateway asks the robot to connect to another one.
 struct MoveRequest {
   MoveCause cause = MoveCause::drain;
   std::uint32_t robot_count = 0;  ///< How many robots the gateway has.
+
+  [[nodiscard]] bool is_valid() const { return cause != MoveCause::fault; }
+  using Fields = FieldList<Field<1, &MoveRequest::cause>, Field<2, &MoveRequest::robot_count>>;
   friend bool operator==(const MoveRequest&, const MoveRequest&) = default;
 };
 
@@ -75,12 +98,16 @@ enum class Phase : std::uint8_t {
   switching,  ///< The robot asks the gateway to accept no more datagrams for it.
   finished,   ///< The gateway has transmitted its last datagram.
 };
+constexpr EnumRange<Phase> get_enum_range(Phase /*value*/) { return {.last = Phase::finished}; }
 
 /// A datagram from the robot's new gateway waits at the robot for the end of the old downlink. It
 /// can do so if it meets either bound. Zeros mean that it need not wait.
 struct DownlinkHold {
   Timestamp end_time{};  ///< On the robot's clock, like the deadline that the datagram carries.
   Duration max_wait{};   ///< From the offer to the deadline. The wire has whole milliseconds.
+
+  using Fields = FieldList<Field<1, &DownlinkHold::end_time>,
+                           Field<2, &DownlinkHold::max_wait, InMilliseconds>>;
   friend bool operator==(const DownlinkHold&, const DownlinkHold&) = default;
 };
 
@@ -94,12 +121,20 @@ struct PhaseNotice {
   /// With Phase::flushed, its exceptions by MoveTiming::get_channel_bit: a stalled application may
   /// still read datagrams of these channels.
   std::uint16_t unsettled_mask = 0;
+
+  [[nodiscard]] bool is_valid() const { return sent_count <= kSequenceMask; }
+  using Fields = FieldList<Field<1, &PhaseNotice::phase>, Field<2, &PhaseNotice::sent_count>,
+                           Field<3, &PhaseNotice::slot_mask>, Field<4, &PhaseNotice::hold>,
+                           Field<5, &PhaseNotice::unsettled_mask>>;
   friend bool operator==(const PhaseNotice&, const PhaseNotice&) = default;
 };
 
 /// Accompanies MP_CLOSE and MP_FAST_CLOSE.
 struct CloseReason {
   ResetReason reason = ResetReason::closed;  ///< As the sender reports it to its application.
+
+  [[nodiscard]] bool is_valid() const { return reason != ResetReason::daemon_lost; }
+  using Fields = FieldList<Field<1, &CloseReason::reason>>;
   friend bool operator==(const CloseReason&, const CloseReason&) = default;
 };
 
@@ -107,6 +142,8 @@ struct CloseReason {
 struct GatewayListId {
   std::uint64_t version = 0;
   std::array<std::byte, 16> digest{};
+
+  using Fields = FieldList<Field<1, &GatewayListId::version>, Field<2, &GatewayListId::digest>>;
   friend bool operator==(const GatewayListId&, const GatewayListId&) = default;
 };
 
@@ -117,13 +154,17 @@ struct GatewayListFragment {
 
   bool is_last = false;
   boost::container::static_vector<std::byte, kMaxSize> bytes;
+
+  using Fields =
+      FieldList<Field<1, &GatewayListFragment::is_last>, Field<2, &GatewayListFragment::bytes>>;
   friend bool operator==(const GatewayListFragment&, const GatewayListFragment&) = default;
 };
 
-/// In an MP_CONFIRM, replaces a message that arrived but was not applied, because its subtype or
-/// one of its values is unknown.
+/// In an MP_CONFIRM, replaces a message that arrived but could not be decoded.
 struct UnsupportedMessage {
-  std::uint8_t subtype = 0;
+  std::uint64_t subtype = 0;
+
+  using Fields = FieldList<Field<1, &UnsupportedMessage::subtype>>;
   friend bool operator==(const UnsupportedMessage&, const UnsupportedMessage&) = default;
 };
 
@@ -133,6 +174,15 @@ enum class MoveIntent : std::uint8_t {
   activate,        ///< Its current gateway is silent.
   leave,           ///< The gateway answers with PathSummaries once its send queue allows the move.
   leave_urgently,  ///< The gateway also refuses the batches that would delay that answer.
+};
+constexpr EnumRange<MoveIntent> get_enum_range(MoveIntent /*value*/) {
+  return {.last = MoveIntent::leave_urgently};
+}
+
+/// The value is the only field of its message.
+template <>
+struct Schema<MoveIntent> {
+  using Fields = FieldList<Field<1, std::identity{}>>;
 };
 
 /// A set of the services that a gateway provides, one per bit.
@@ -152,12 +202,16 @@ inline constexpr ServiceSet kChannelServices = (1U << kChannelServiceCount) - 1;
 struct ServiceNotice {
   ServiceSet working = 0;
   ServiceSet failing = 0;
+
+  using Fields = FieldList<Field<1, &ServiceNotice::working>, Field<2, &ServiceNotice::failing>>;
   friend bool operator==(const ServiceNotice&, const ServiceNotice&) = default;
 };
 
 /// The channels that the applications behind the gateway read.
 struct ReaderNotice {
   ChannelSet channels;
+
+  using Fields = FieldList<Field<1, &ReaderNotice::channels>>;
   friend bool operator==(const ReaderNotice&, const ReaderNotice&) = default;
 };
 
@@ -166,6 +220,12 @@ struct UplinkFault {
   std::uint16_t subflow_id = 0;
   PathStatus status = PathStatus::slow;  ///< `slow` or `lossy`.
   std::uint8_t loss_percent = 0;
+
+  [[nodiscard]] bool is_valid() const {
+    return (status == PathStatus::slow || status == PathStatus::lossy) && loss_percent <= 100;
+  }
+  using Fields = FieldList<Field<1, &UplinkFault::subflow_id>, Field<2, &UplinkFault::status>,
+                           Field<3, &UplinkFault::loss_percent>>;
   friend bool operator==(const UplinkFault&, const UplinkFault&) = default;
 };
 
@@ -175,6 +235,11 @@ struct HealthReport {
   std::uint64_t missed_count = 0;  ///< Downlink datagrams that were lost or late.
   std::array<std::uint64_t, kRefusalReasonCount> refused_counts{};  ///< Uplink datagrams.
   boost::container::static_vector<UplinkFault, kMaxSubflows> faults;
+
+  [[nodiscard]] bool is_valid() const;
+  using Fields =
+      FieldList<Field<1, &HealthReport::missed_count>, Field<2, &HealthReport::refused_counts>,
+                Field<3, &HealthReport::faults>>;
   friend bool operator==(const HealthReport&, const HealthReport&) = default;
 };
 
@@ -182,17 +247,20 @@ struct HealthReport {
 struct OperatorNotice {
   OperatorPresence presence = OperatorPresence::absent;
   Duration rtt{};  ///< Between the gateway and the operator. The wire has whole milliseconds.
+
+  using Fields = FieldList<Field<1, &OperatorNotice::presence>,
+                           Field<2, &OperatorNotice::rtt, InMilliseconds>>;
   friend bool operator==(const OperatorNotice&, const OperatorNotice&) = default;
 };
 
-/// The index of each alternative is its subtype.
+/// The index of each alternative is its subtype: append new ones at the end.
 using ControlOption =
     std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest, CloseReason,
                  PhaseNotice, GatewayListId, GatewayListFragment, UnsupportedMessage, MoveIntent,
                  ServiceNotice, ReaderNotice, PathSummaries, HealthReport, OperatorNotice>;
 
 void encode_option(const ControlOption& option, ByteWriter& writer);
-/// Returns nothing if `option` has another type, an unknown subtype or an invalid value.
+/// Returns nothing if `option` has another type or cannot be decoded.
 [[nodiscard]] std::optional<ControlOption> decode_control_option(const Option& option);
 
 }  // namespace mpdgram::wire

@@ -98,12 +98,21 @@ class Encoder {
     [&]<typename... Fields>(FieldList<Fields...>) {
       if constexpr (KeepsUnknownFields<Value>) {
         FieldCursor unknown{message.unknown_fields.bytes};
-        ((copy_fields_below(Fields::kNumber, unknown), write_member<Fields>(message)), ...);
+        (merge_member<Fields>(message, unknown), ...);
         copy_fields_below(FieldCursor::kEnd, unknown);
       } else {
         (write_member<Fields>(message), ...);
       }
     }(typename CheckedSchema<Value>::Fields{});
+  }
+
+  /// A field that is also in `unknown` has an enumerator for which the member has the fallback.
+  template <typename Field, typename Value>
+  void merge_member(const Value& message, FieldCursor& unknown) {
+    copy_fields_below(Field::kNumber, unknown);
+    if (unknown.get_number() != Field::kNumber) {
+      write_member<Field>(message);
+    }
   }
 
   void copy_fields_below(std::uint64_t number, FieldCursor& cursor) {
@@ -264,6 +273,12 @@ class Decoder {
     auto& member = Field::get_member(message);
     using Member = std::remove_cvref_t<decltype(member)>;
     using Conversion = typename Field::Conversion;
+    if constexpr (KeepsUnknownFields<Value> && Enumeration<Member>) {
+      if (cursor.get_number() == Field::kNumber &&
+          cursor.get_integer() > to_integer(get_enum_range(Member{}).last)) {
+        keep_field(cursor, message.unknown_fields.bytes);
+      }
+    }
     if constexpr (!std::same_as<Conversion, Unconverted>) {
       typename Conversion::Encoded encoded{};
       read_field(Field::kNumber, cursor, encoded);
@@ -343,13 +358,20 @@ template <typename Message>
   return bytes;
 }
 
-/// The views in the result refer to `bytes`.
+/// Decodes into `message`, whose views refer to `bytes`. After an error other than `malformed`, the
+/// other fields of `message` are still set.
+template <typename Message>
+[[nodiscard]] std::optional<DecodeError> decode_fields(std::span<const std::byte> bytes,
+                                                       Message& message) {
+  codec::Decoder decoder;
+  decoder.read_content(bytes, message, 0);
+  return decoder.get_error();
+}
+
 template <typename Message>
 [[nodiscard]] Result<Message, DecodeError> decode_fields(std::span<const std::byte> bytes) {
   Result<Message, DecodeError> message;
-  codec::Decoder decoder;
-  decoder.read_content(bytes, *message, 0);
-  if (const auto& error = decoder.get_error()) {
+  if (const auto error = decode_fields(bytes, *message)) {
     message = tl::unexpected{*error};
   }
   return message;

@@ -45,6 +45,8 @@ concept Scalar =
   typename Value::period;
 };
 template <typename Value>
+concept Enumeration = std::is_enum_v<Value> && sizeof(Value) == 1;
+template <typename Value>
 concept Bytes = std::ranges::range<Value> &&
     boost::mp11::mp_contains<boost::mp11::mp_list<std::byte, char, std::uint8_t>,
                              std::ranges::range_value_t<Value>>::value;
@@ -104,7 +106,7 @@ constexpr bool assign_integer(std::uint64_t integer, Value& value) {
     const bool is_assigned = assign_integer(integer, part);
     value = Value{part};
     return is_assigned;
-  } else if constexpr (std::is_enum_v<Value> && sizeof(Value) == 1) {
+  } else if constexpr (Enumeration<Value>) {
     constexpr EnumRange<Value> kRange = get_enum_range(Value{});
     const bool is_known = integer <= to_integer(kRange.last);
     value = is_known ? static_cast<Value>(integer) : kRange.fallback.value_or(Value{});

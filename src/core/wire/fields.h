@@ -6,8 +6,7 @@
 //   struct Notice {
 //     Phase phase{};
 //     Duration rtt{};
-//     using Fields = FieldList<Field<1, &Notice::phase>,
-//                              Field<2, &Notice::rtt, InUnit<std::chrono::milliseconds>>>;
+//     using Fields = FieldList<Field<1, &Notice::phase>, Field<2, &Notice::rtt, InMilliseconds>>;
 //   };
 //
 // A member may be a number, bool, enumeration, Ordinal, duration, time point or std::bitset; a
@@ -20,7 +19,9 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
+#include <string>
 #include <vector>
 
 namespace mpdgram::wire {
@@ -46,6 +47,8 @@ struct InUnit {
   }
 };
 
+using InMilliseconds = InUnit<std::chrono::milliseconds>;
+
 /// A field that a reader skips if it does not know `Number`. Numbers up to 31 take one byte.
 template <FieldNumber Number, auto Member, typename Converter = Unconverted>
 struct Field {
@@ -53,7 +56,7 @@ struct Field {
   static constexpr FieldNumber kNumber = Number;
   static constexpr bool kIsCritical = false;
 
-  static constexpr auto& get_member(auto& message) { return message.*Member; }
+  static constexpr auto& get_member(auto& message) { return std::invoke(Member, message); }
 };
 
 /// A field that must be understood: a reader that does not know `Number` rejects the message.
@@ -86,11 +89,12 @@ struct EnumRange {
 };
 
 /// Unknown fields from this number concern one hop, and are never kept in UnknownFields. A field
-/// that a relay sets needs such a number, or a sender could forge it through an older relay.
+/// that a relay sets, checks or hides needs such a number, or an older relay would pass it on.
 inline constexpr FieldNumber kFirstHopFieldNumber = 64;
 
 /// A message that is forwarded has a member `UnknownFields unknown_fields`, without a Field. The
-/// decoder stores the fields there that it skips, and the encoder sends them again.
+/// decoder stores the fields there that it skips or replaces with a fallback, and the encoder sends
+/// them again. The messages nested in it need that member too.
 struct UnknownFields {
   std::vector<std::byte> bytes;
   friend bool operator==(const UnknownFields&, const UnknownFields&) = default;
@@ -107,7 +111,15 @@ struct DecodeError {
 
   Kind kind = Kind::malformed;
   std::uint64_t number = 0;
+
+  using Fields = FieldList<Field<1, &DecodeError::kind>, Field<2, &DecodeError::number>>;
   friend bool operator==(const DecodeError&, const DecodeError&) = default;
 };
+constexpr EnumRange<DecodeError::Kind> get_enum_range(DecodeError::Kind /*value*/) {
+  return {.last = DecodeError::Kind::unknown_value, .fallback = DecodeError::Kind::malformed};
+}
+
+/// Returns a text such as "its field 7 is unknown".
+[[nodiscard]] std::string describe_error(const DecodeError& error);
 
 }  // namespace mpdgram::wire

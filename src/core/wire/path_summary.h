@@ -9,6 +9,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/path_slot.h"
+#include "core/wire/fields.h"
 #include "mpdgram/clock.h"
 
 namespace mpdgram::wire {
@@ -24,6 +25,10 @@ struct LinkSummary {
   std::uint32_t measured_microseconds = 0;
   std::uint32_t throughput = 0;
   std::uint16_t jitter_microseconds = 0;
+
+  using Fields =
+      FieldList<Field<1, &LinkSummary::rate>, Field<2, &LinkSummary::measured_microseconds>,
+                Field<3, &LinkSummary::throughput>, Field<4, &LinkSummary::jitter_microseconds>>;
   friend bool operator==(const LinkSummary&, const LinkSummary&) = default;
 };
 
@@ -37,14 +42,25 @@ struct LimitSummary {
   std::uint32_t size = 0;
   /// For how long traffic has used up a policer's tokens since its measurement.
   std::uint16_t age_milliseconds = 0;
+
+  using Fields =
+      FieldList<Field<1, &LimitSummary::kind>, Field<2, &LimitSummary::rate>,
+                Field<3, &LimitSummary::size>, Field<4, &LimitSummary::age_milliseconds>>;
   friend bool operator==(const LimitSummary&, const LimitSummary&) = default;
 };
+
+constexpr EnumRange<LimitSummary::Kind> get_enum_range(LimitSummary::Kind /*value*/) {
+  return {.last = LimitSummary::Kind::window, .fallback = LimitSummary::Kind::none};
+}
 
 struct PathSummary {
   std::uint16_t subflow_id = 0;
   LinkSummary link;
   LimitSummary limit;
   std::uint16_t mtu = 0;  ///< The largest IP packet that is presumed to pass, or 0.
+
+  using Fields = FieldList<Field<1, &PathSummary::subflow_id>, Field<2, &PathSummary::link>,
+                           Field<3, &PathSummary::limit>, Field<4, &PathSummary::mtu>>;
   friend bool operator==(const PathSummary&, const PathSummary&) = default;
 };
 
@@ -64,15 +80,24 @@ struct MoveTiming {
   Duration min_downlink_lifetime{};
   /// The bits of the uplink channels that only an operator reads, who restores their order itself.
   std::uint16_t relay_only_mask = 0;
+
+  using Fields = FieldList<Field<1, &MoveTiming::settlement_time, InMilliseconds>,
+                           Field<2, &MoveTiming::downlink_flush_time, InMilliseconds>,
+                           Field<3, &MoveTiming::min_downlink_lifetime, InMilliseconds>,
+                           Field<4, &MoveTiming::relay_only_mask>>;
   friend bool operator==(const MoveTiming&, const MoveTiming&) = default;
 };
 
 /// From the gateway that a robot is about to leave, and then from the robot to the next one.
 struct PathSummaries {
+  /// The encoder omits the last ones if they exceed one option.
   boost::container::static_vector<PathSummary, kMaxSubflows> paths;
   MoveTiming timing;  ///< Zeros from the robot.
   /// The greatest of the paths, in the direction in which the summaries' author receives.
   Duration reorder_tolerance{};
+
+  using Fields = FieldList<Field<1, &PathSummaries::paths>, Field<2, &PathSummaries::timing>,
+                           Field<3, &PathSummaries::reorder_tolerance, InMilliseconds>>;
   friend bool operator==(const PathSummaries&, const PathSummaries&) = default;
 };
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// The framing shared by the options whose body is `subtype(1) fields`. The suboptions of one option
-// type are the alternatives of a variant, and the subtype is the index of the alternative.
+// The framing of the Multipath option, whose body is `subtype(1) fields`. The suboptions of that
+// option are the alternatives of a variant, and the subtype is the index of the alternative.
 
 #include <array>
 #include <optional>

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/gap_accumulator.h"
+#include "base/software_version.h"
 #include "daemon/common/logging.h"
 
 namespace mpdgram::daemon {
@@ -33,6 +34,11 @@ ClientSession::ClientSession(ClientLink link, ipc::ClaimTable claims, SessionCon
 }
 
 ClientSession::~ClientSession() {
+  if (const auto& error = stream_.get_decode_error()) {
+    log_message(LogLevel::warning, "{}: detached: mpdgram {} cannot decode its request, because {}",
+                record_->name, format_version(get_software_version()),
+                wire::describe_error(*error));
+  }
   settle_claims(kNever);
   record_->suspending_worker_count -= is_suspended() ? 1 : 0;
   --context_.session_count;
@@ -57,6 +63,7 @@ bool ClientSession::set_subscription(const ipc::Subscription& subscription) {
   for (const ChannelId channel : subscription.channels) {
     channels_.set(channel);
   }
+  capabilities_ = subscription.capabilities;
   robot_names_ = {subscription.robots.begin(), subscription.robots.end()};
   ++context_.routing_version;
   return true;

@@ -61,6 +61,7 @@ class ClientSession {
   [[nodiscard]] bool has_peer(PeerId peer) const { return peers_.contains(peer); }
   [[nodiscard]] bool has_all_peers() const { return robot_names_.empty(); }
   [[nodiscard]] const ChannelSet& get_channels() const { return channels_; }
+  [[nodiscard]] const wire::Capabilities& get_capabilities() const { return capabilities_; }
   /// Notes the identifier of the client's latest send, from which decode_token restores others.
   void set_latest_send_id(SendId send_id) { latest_send_id_ = send_id; }
   [[nodiscard]] SendId get_latest_send_id() const { return latest_send_id_; }
@@ -107,6 +108,7 @@ class ClientSession {
   SessionContext& context_;
   bool is_subscribed_ = false;
   ChannelSet channels_;
+  wire::Capabilities capabilities_;
   std::set<std::string> robot_names_;
   absl::flat_hash_set<PeerId> peers_;
   absl::flat_hash_set<PeerId> blocked_peers_;

@@ -225,8 +225,11 @@ void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
        {DropReason::unauthorized_key, DropReason::unsupported_version, DropReason::gateway_full}) {
     rejections[static_cast<std::size_t>(reason)] = recent.dropped[static_cast<std::size_t>(reason)];
   }
+  const bool has_version_mismatch =
+      rejections[static_cast<std::size_t>(DropReason::unsupported_version)] > 0;
   report_if(sum_counts(rejections) > 0, "handshakes rejected{}",
-            format_reasons<DropReason>(rejections));
+            format_reasons<DropReason>(rejections) +
+                (has_version_mismatch ? ": " + describe_wire_version() : ""));
 }
 
 }  // namespace

@@ -7,8 +7,9 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/software_version.h"
 #include "runtime/io/clock.h"
-#include "runtime/ipc/messages.h"
+#include "runtime/ipc/message_codec.h"
 
 namespace mpdgram::ipc {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 constexpr std::size_t kMaxDescriptorCount = 253;
 /// The kernel limits it to net.core.wmem_max, whose default still holds the largest message.
 constexpr int kLinkBufferSize = 1 << 20;
+constexpr std::size_t kMaxDescriptionSize = 2048;
 constexpr Duration kClockTolerance = std::chrono::milliseconds{1};
 
 /// The layout is the same in every protocol version.
@@ -31,9 +33,11 @@ struct AttachResponseHeader {
 struct AttachResponseMessage {
   AttachResponseHeader header;
   alignas(cmsghdr) std::array<char, CMSG_SPACE(kMaxDescriptorCount * sizeof(int))> control{};
-  iovec buffer{&header, sizeof(header)};
-  msghdr native{.msg_iov = &buffer,
-                .msg_iovlen = 1,
+  std::array<std::byte, kMaxDescriptionSize> description{};
+  std::array<iovec, 2> buffers{
+      {{&header, sizeof(header)}, {description.data(), description.size()}}};
+  msghdr native{.msg_iov = buffers.data(),
+                .msg_iovlen = buffers.size(),
                 .msg_control = control.data(),
                 .msg_controllen = control.size()};
 };
@@ -89,6 +93,9 @@ Result<void> send_attach_response(const io::FileDescriptor& connection,
   const std::size_t size = std::span{descriptors}.size_bytes();
   AttachResponseMessage message{
       {.peer_kind = static_cast<std::uint32_t>(attach_response.peer_kind)}};
+  const DaemonDescription description{attach_response.capabilities};
+  encode_message(description, message.description);
+  message.buffers.back().iov_len = get_encoded_size(description);
   message.native.msg_controllen = CMSG_SPACE(size);
   cmsghdr* const control = CMSG_FIRSTHDR(&message.native);
   control->cmsg_len = CMSG_LEN(size);
@@ -122,13 +129,24 @@ Result<AttachResponse> receive_attach_response(const io::FileDescriptor& connect
   AttachResponse attach_response{static_cast<PeerKind>(header.peer_kind),
                                  adopt_links(message.native)};
   // A greater version is text, such as that of the status socket.
-  if (size != sizeof(header) || header.version > std::numeric_limits<std::uint16_t>::max()) {
+  if (std::cmp_less(size, sizeof(header)) ||
+      header.version > std::numeric_limits<std::uint16_t>::max()) {
     return make_error("it is not the client socket of an mpdgram daemon");
   }
   if (header.version != kProtocolVersion) {
-    return make_error("the daemon has client protocol version {}, but this library has version {}",
-                      header.version, kProtocolVersion);
+    return make_error(
+        "the daemon has client protocol version {}, but this library (mpdgram {}) has version {}; "
+        "upgrade the one with the lower version",
+        header.version, format_version(get_software_version()), kProtocolVersion);
   }
+  const auto description = decode_message<DaemonDescription>(
+      std::span{message.description}.first(size - sizeof(header)));
+  if (!description) {
+    return make_error(
+        "this library (mpdgram {}) cannot decode the daemon's description, because {}; upgrade it",
+        format_version(get_software_version()), wire::describe_error(description.error()));
+  }
+  attach_response.capabilities = description->capabilities;
   if ((message.native.msg_flags & MSG_CTRUNC) != 0) {
     return io::make_system_error("cannot receive the daemon's descriptors", EMFILE);
   }

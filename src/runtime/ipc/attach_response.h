@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/wire/capabilities.h"
 #include "mpdgram/clock.h"
 #include "runtime/io/file_descriptor.h"
 
@@ -31,6 +32,7 @@ enum class PeerKind : std::uint8_t {
 struct AttachResponse {
   PeerKind peer_kind = PeerKind::robots;
   std::vector<LinkDescriptors> links;
+  wire::Capabilities capabilities = wire::get_own_capabilities();  ///< The daemon's.
 };
 
 /// Returns both ends of a new link.

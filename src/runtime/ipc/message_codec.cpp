@@ -1,39 +1,36 @@
 #include "runtime/ipc/message_codec.h"
 
-#include "core/wire/serializer.h"
+#include "core/wire/field_codec.h"
+#include "runtime/ipc/public_schemas.h"
 
 namespace mpdgram::ipc {
 
 template <typename Message>
 std::size_t get_encoded_size(const Message& message) {
-  return wire::get_serialized_size(message);
+  return wire::get_fields_size(message);
 }
 
 template <typename Message>
 void encode_message(const Message& message, std::span<std::byte> output) {
   wire::ByteWriter writer{output};
-  wire::serialize_value(message, writer);
+  wire::encode_fields(message, writer);
 }
 
 template <typename Message>
-std::optional<Message> decode_message(std::span<const std::byte> bytes) {
-  // A request with an invalid priority is well-formed, and gets a refusal.
-  const auto is_valid = []<typename Field>(const Field& field) {
-    if constexpr (std::is_same_v<Message, DaemonMessage> && std::is_enum_v<Field> &&
-                  requires { to_string(field); }) {
-      return to_string(field) != "invalid";
-    } else {
-      return true;
-    }
-  };
-  return wire::deserialize_value<Message>(bytes, is_valid);
+Result<Message, wire::DecodeError> decode_message(std::span<const std::byte> bytes) {
+  return wire::decode_fields<Message>(bytes);
 }
 
 template std::size_t get_encoded_size(const ClientMessage&);
-template std::size_t get_encoded_size(const DaemonMessage&);
 template void encode_message(const ClientMessage&, std::span<std::byte>);
+template Result<ClientMessage, wire::DecodeError> decode_message(std::span<const std::byte>);
+
+template std::size_t get_encoded_size(const DaemonMessage&);
 template void encode_message(const DaemonMessage&, std::span<std::byte>);
-template std::optional<ClientMessage> decode_message(std::span<const std::byte>);
-template std::optional<DaemonMessage> decode_message(std::span<const std::byte>);
+template Result<DaemonMessage, wire::DecodeError> decode_message(std::span<const std::byte>);
+
+template std::size_t get_encoded_size(const DaemonDescription&);
+template void encode_message(const DaemonDescription&, std::span<std::byte>);
+template Result<DaemonDescription, wire::DecodeError> decode_message(std::span<const std::byte>);
 
 }  // namespace mpdgram::ipc

@@ -18,8 +18,11 @@ class MessageStream {
   explicit MessageStream(io::FileDescriptor socket) : socket_(std::move(socket)) {}
 
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
-  /// Whether the other end has closed the socket or has sent a malformed message.
+  /// Whether the other end has closed the socket or has sent a message that cannot be decoded.
   [[nodiscard]] bool is_broken() const { return is_broken_; }
+  [[nodiscard]] const std::optional<wire::DecodeError>& get_decode_error() const {
+    return decode_error_;
+  }
   void mark_broken() { is_broken_ = true; }
   /// Returns the number of appended bytes that the socket has not accepted yet.
   [[nodiscard]] std::size_t get_backlog_size() const { return output_.size(); }
@@ -50,17 +53,21 @@ class MessageStream {
   void wait_until_ready(Duration timeout) const;
 
   /// Reads a bounded number of bytes, and passes each complete message to `handle_message`, which
-  /// must not keep its payloads. Returns true if more bytes may be waiting.
+  /// must not keep its payloads. Skips a DaemonMessage of an unknown type, but no request, whose
+  /// sender waits for a reply. Returns true if more bytes may be waiting.
   template <typename Message, typename Handler>
   bool read_messages(Handler handle_message) {
     const bool has_more = read_input();
     while (const auto frame = take_frame(input_)) {
       const auto message = decode_message<Message>(*frame);
-      if (!message) {
+      if (message) {
+        std::visit(handle_message, *message);
+      } else if (!std::same_as<Message, DaemonMessage> ||
+                 message.error().kind != wire::DecodeError::Kind::unknown_type) {
+        decode_error_ = message.error();
         is_broken_ = true;
         break;
       }
-      std::visit(handle_message, *message);
     }
     return has_more && !is_broken_;
   }
@@ -78,6 +85,7 @@ class MessageStream {
   boost::beast::flat_buffer input_;
   boost::beast::flat_buffer output_;
   std::size_t frame_remainder_ = 0;  ///< The unsent bytes of a frame that was sent in part.
+  std::optional<wire::DecodeError> decode_error_;
   bool is_broken_ = false;
 };
 

@@ -9,19 +9,41 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "core/wire/capabilities.h"
+#include "core/wire/fields.h"
 #include "mpdgram/events.h"
 #include "mpdgram/statistics.h"
 #include "runtime/ipc/claim_table.h"
 
 namespace mpdgram::ipc {
 
-/// Changes with the encoding of any message, the public types inside them included.
-inline constexpr std::uint32_t kProtocolVersion = 2;
+/// Messages gain fields and types without a new version; see docs/reference/protocol.md.
+inline constexpr std::uint32_t kProtocolVersion = 3;
+
+/// Follows the header of an AttachResponse.
+struct DaemonDescription {
+  wire::Capabilities capabilities = wire::get_own_capabilities();
+
+  using Fields = wire::FieldList<wire::Field<1, &DaemonDescription::capabilities>>;
+};
 
 /// A client's first message, which it sends once.
 struct Subscription {
   std::vector<ChannelId> channels;
   std::vector<std::string> robots;
+  wire::Capabilities capabilities = wire::get_own_capabilities();
+
+  using Fields = wire::FieldList<wire::Field<1, &Subscription::channels>,
+                                 wire::Field<2, &Subscription::robots>,
+                                 wire::Field<3, &Subscription::capabilities>>;
+};
+
+/// The conversion of a priority that may be invalid. Such a request gets a refusal.
+struct AsUncheckedPriority {
+  using Encoded = std::uint8_t;
+
+  static Encoded to_encoded(Priority priority) { return static_cast<Encoded>(priority); }
+  static void from_encoded(Encoded value, Priority& priority) { priority = Priority{value}; }
 };
 
 /// SendOptions with a definite capture time, so that the time in the socket counts as age.
@@ -31,6 +53,12 @@ struct BatchOptions {
   Duration lifetime{};
   TimePoint capture_time;
   std::uint16_t subchannel = 0;
+
+  using Fields = wire::FieldList<wire::Field<1, &BatchOptions::channel>,
+                                 wire::Field<2, &BatchOptions::priority, AsUncheckedPriority>,
+                                 wire::Field<3, &BatchOptions::lifetime>,
+                                 wire::Field<4, &BatchOptions::capture_time>,
+                                 wire::Field<5, &BatchOptions::subchannel>>;
 };
 
 struct SendRequest {
@@ -40,29 +68,47 @@ struct SendRequest {
   SendId first_send_id{};
   BatchOptions options;
   absl::InlinedVector<Payload, kInlinePayloadCount> payloads;
+
+  using Fields = wire::FieldList<
+      wire::Field<1, &SendRequest::peer>, wire::Field<2, &SendRequest::first_send_id>,
+      wire::Field<3, &SendRequest::options>, wire::Field<4, &SendRequest::payloads>>;
 };
 
 /// Has the parameters of Client::request_rate_share.
 struct RateRequest {
   PeerId peer{};
   std::uint64_t max_bits_per_second = 0;
+
+  using Fields = wire::FieldList<wire::Field<1, &RateRequest::peer>,
+                                 wire::Field<2, &RateRequest::max_bits_per_second>>;
 };
 
+/// The index of the alternative is the message's type: append new types at the end.
 using ClientMessage = std::variant<Subscription, SendRequest, RateRequest>;
 
 /// Follows the events that describe the connections at the time of the Subscription.
-struct SubscriptionReply {};
+struct SubscriptionReply {
+  using Fields = wire::FieldList<>;
+};
 
 struct SendReply {
   SendId first_send_id{};
   std::uint64_t count = 0;
   bool is_accepted = false;
   RefusalReason refusal_reason = RefusalReason::would_block;
+
+  using Fields =
+      wire::FieldList<wire::Field<1, &SendReply::first_send_id>, wire::Field<2, &SendReply::count>,
+                      wire::Field<3, &SendReply::is_accepted>,
+                      wire::Field<4, &SendReply::refusal_reason>>;
 };
 
 struct RateReply {
   RateRequest request;
   SendRate rate;
+
+  using Fields =
+      wire::FieldList<wire::Field<1, &RateReply::request>, wire::Field<2, &RateReply::rate>>;
 };
 
 /// Precedes the first other message about `peer`. A robot daemon repeats it before the Connected or
@@ -70,12 +116,19 @@ struct RateReply {
 struct PeerIdentity {
   PeerId peer{};
   Peer identity;
+
+  using Fields =
+      wire::FieldList<wire::Field<1, &PeerIdentity::peer>, wire::Field<2, &PeerIdentity::identity>>;
 };
 
 struct BatchPosition {
   Priority priority = Priority::normal;
   bool starts_batch = true;
   bool ends_batch = true;
+
+  using Fields = wire::FieldList<wire::Field<1, &BatchPosition::priority>,
+                                 wire::Field<2, &BatchPosition::starts_batch>,
+                                 wire::Field<3, &BatchPosition::ends_batch>>;
 };
 
 struct DatagramSource {
@@ -84,6 +137,12 @@ struct DatagramSource {
   SequenceNumber sequence{};
   ChannelId channel = 0;
   BatchPosition position;
+
+  using Fields =
+      wire::FieldList<wire::Field<1, &DatagramSource::peer>, wire::Field<2, &DatagramSource::epoch>,
+                      wire::Field<3, &DatagramSource::sequence>,
+                      wire::Field<4, &DatagramSource::channel>,
+                      wire::Field<5, &DatagramSource::position>>;
 };
 
 /// A datagram, which the client may return from receive only after it has taken the claim.
@@ -93,8 +152,15 @@ struct DatagramOffer {
   TimePoint capture_time;  ///< At or before the true capture time.
   TimePoint deadline;      ///< At or before the true deadline.
   Payload payload;
+
+  using Fields =
+      wire::FieldList<wire::Field<1, &DatagramOffer::claim>, wire::Field<2, &DatagramOffer::source>,
+                      wire::Field<3, &DatagramOffer::capture_time>,
+                      wire::Field<4, &DatagramOffer::deadline>,
+                      wire::Field<5, &DatagramOffer::payload>>;
 };
 
+/// Append new types at the end, also to EventDetail. A client skips a type that it does not know.
 using DaemonMessage =
     std::variant<SubscriptionReply, SendReply, RateReply, PeerIdentity, DatagramOffer, Event>;
 

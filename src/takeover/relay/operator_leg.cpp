@@ -22,8 +22,7 @@ void OperatorLeg::handle_command(const Delivery& delivery, const Command& comman
   }
   Delivery unwrapped = delivery;
   unwrapped.channel = command.channel;
-  commands_.add_datagram(unwrapped, {delivery.payload.begin(), delivery.payload.end()},
-                         command.subchannel);
+  commands_.add_datagram(unwrapped, encode_control_message(command), command.subchannel);
 }
 
 void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request) {
