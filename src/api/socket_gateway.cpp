@@ -96,7 +96,10 @@ Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
     return tl::unexpected{sockets.error()};
   }
   auto core_config = make_core_config(config, sockets->front().get_local_address());
-  auto files = driver::open_shared_files(config.state_directory, config.capture_file);
+  auto files = core_config.and_then([&](const gateway::GatewayCoreConfig& core) {
+    return driver::open_shared_files(config.state_directory, config.capture_file,
+                                     core.private_keys);
+  });
   auto duplicates = duplicate_descriptors(*sockets);
   if (const auto valid = check_all(core_config, files, duplicates); !valid) {
     return tl::unexpected{valid.error()};

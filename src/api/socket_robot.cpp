@@ -163,9 +163,10 @@ Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& conf
   if (!selectors) {
     return tl::unexpected{selectors.error()};
   }
-  const auto disk_access = membership.store ? log::DiskAccess::deferred : log::DiskAccess::blocking;
+  const auto disk_access = membership.run ? log::DiskAccess::deferred : log::DiskAccess::blocking;
   auto resources =
-      driver::open_shared_files(config.state_directory, config.capture_file, disk_access)
+      driver::open_shared_files(config.state_directory, config.capture_file,
+                                {&config.private_key, 1}, membership.run)
           .and_then([&](const driver::SharedFiles& files) {
             return driver::open_driver_resources(files, {.state_directory = config.state_directory,
                                                          .role = log::Role::robot,

@@ -13,6 +13,8 @@ struct DaemonSendId {
   /// Stands for the daemon itself and its UDP applications, which never see a SendId.
   static constexpr std::uint64_t kNoClient = 0;
   static constexpr std::uint64_t kClientLimit = std::uint64_t{1} << 21U;
+  /// Stands for any clients, in a record of which a stalled disk's backlog has dropped them.
+  static constexpr std::uint64_t kUnknownClient = kClientLimit - 1;
   static constexpr std::uint64_t kSendIdLimit = std::uint64_t{1} << 40U;
 
   std::uint64_t client = kNoClient;  ///< Distinguishes the clients of one connection.

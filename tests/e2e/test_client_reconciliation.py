@@ -121,20 +121,26 @@ class Stream:
         return [("not_transmitted" if position[1] is None else resolutions.get(position),
                  payload in read_payloads) for payload, position in self._list_unknown_outcomes()]
 
-    def check_send_ids(self) -> None:
-        """Require the client's identifier in each row, unless another client has used it too."""
-        send_ids = {(row["epoch"], row["first_sequence"] + offset):
-                    None if row["first_send_id"] is None else row["first_send_id"] + offset
-                    for row in self._ranges for offset in range(row["count"])}
+    def check_send_ids(self, is_operator: bool) -> None:
+        """Require the client's identifier in each row, as `first_send_id` only if it is unique."""
+        rows = {(row["epoch"], row["first_sequence"] + offset):
+                [row["client"], *(None if row[field] is None else row[field] + offset
+                                  for field in ("client_send_id", "first_send_id"))]
+                for row in self._ranges for offset in range(row["count"])}
         positions = dict(self._list_unknown_outcomes())
+        clients = set()
         for (sender, send_id), payload in self._payloads.items():
             if position := positions.get(payload):
                 shared_epochs = {epoch for other in self._senders if other is not sender
                                  for epoch, ids in list_used_ids(other).items() if send_id in ids}
-                permitted_ids = ([None] if position[0] in shared_epochs
+                permitted_ids = ([None] if is_operator or position[0] in shared_epochs
                                  else [None, send_id] if shared_epochs else [send_id])
-                assert send_ids.pop(position) in permitted_ids
-        assert set(send_ids.values()) <= {None}
+                client, client_send_id, first_send_id = rows.pop(position)
+                assert client_send_id == send_id
+                assert first_send_id in permitted_ids
+                clients.add((sender, client))
+        assert len(clients) == len(dict(clients)) == len({client for _, client in clients})
+        assert all(fields == [None] * 3 for fields in rows.values())
 
     def _list_unknown_outcomes(self) -> list[tuple[bytes, Position]]:
         return [(self._payloads[sender, report.first_send_id + offset],
@@ -238,7 +244,7 @@ def test_rows_have_the_unambiguous_send_ids_of_clients(
     stream.stop_daemons()
 
     check_results(stream.list_results("alice" if sender_name == "alice" else "r1", direction))
-    stream.check_send_ids()
+    stream.check_send_ids(is_operator=sender_name == "alice")
 
 
 def test_last_datagram_of_a_crashed_daemon_has_a_row(fleet: Fleet, link: Link) -> None:

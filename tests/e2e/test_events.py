@@ -199,6 +199,18 @@ def test_refusals_of_a_lease_are_listed_and_counted(fleet: Fleet) -> None:
     assert json.loads(result.stdout)["summary"]["refused"] >= 5
 
 
+def test_crash_of_operator_with_two_links_is_listed_once(fleet: Fleet) -> None:
+    takeover = Takeover(fleet, 2)
+    for stop_signal in (signal.SIGKILL, signal.SIGTERM):
+        operator = takeover.start_operator("alice", "--timeout-s=60")
+        wait_until(lambda: len(list(operator.state_directory.rglob("*.mlog"))) >= 2,
+                   "both links have a segment")
+        operator.wait_for_log("holding the lease")
+        operator.stop(stop_signal)
+    assert [item["event"] for item in list_events(fleet, operator.state_directory)].count(
+        "crash") == 1
+
+
 @pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL], ids=["stop", "crash"])
 def test_crash_before_the_first_commit_is_listed(fleet: Fleet, stop_signal: signal.Signals) -> None:
     key = fleet.authorize_robot("r1")

@@ -4,17 +4,19 @@ import json
 import shutil
 import signal
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from daemons import wait_for_record, wait_until
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.4.0"])
 def release_files(request, tmp_path):
     """Keys, configuration and state of a robot and a gateway of an earlier release.
 
-    Its program ran twice, ending with SIGTERM and then SIGKILL, and wrote reconcile.json.
+    Its program ran twice, ending with SIGTERM and then SIGKILL, and wrote reconcile.json. In 0.4.0,
+    an operator drove the robot, and both had a local client.
     """
     source = Path(__file__).parent / "fixtures" / f"release-{request.param}"
     directory = shutil.copytree(source, tmp_path / "release")
@@ -40,11 +42,35 @@ def send_until_acknowledged(link):
     wait_until(is_acknowledged, "a new datagram is acknowledged")
 
 
+def list_datagrams(report: dict[str, Any]) -> list[tuple[object, ...]]:
+    """Return the fields of each datagram and of each row with a count of 0, in order."""
+    datagrams: list[tuple[object, ...]] = []
+    for row in report["ranges"]:
+        for offset in range(max(row["count"], 1)):
+            datagrams.append((row["robot"], row["gateway"], row["epoch"], row["connection_id"],
+                              row["direction"], row["first_sequence"] + offset, row["count"] == 0,
+                              row["resolution"]))
+    return datagrams
+
+
+def get_send_ids(report: dict[str, Any], field: str) -> set[tuple[int, str, int, int]]:
+    return {(row["epoch"], row["direction"], row["first_sequence"] + offset, row[field] + offset)
+            for row in report["ranges"] if row[field] is not None for offset in range(row["count"])}
+
+
 def test_logs_of_earlier_release_reconcile_as_they_did(fleet, release_files):
     expected_report = json.loads((release_files / "reconcile.json").read_text())
     expected_report["summary"]["unknown"].setdefault("forwarded", 0)
 
-    assert run_reconcile(fleet, release_files) == expected_report
+    report = run_reconcile(fleet, release_files)
+
+    assert report["summary"] == expected_report["summary"]
+    assert list_datagrams(report) == list_datagrams(expected_report)
+    assert ({row["logged_at"] for row in report["ranges"]}
+            == {row["logged_at"] for row in expected_report["ranges"]})
+    send_ids, expected_ids = (get_send_ids(each, "first_send_id")
+                              for each in (report, expected_report))
+    assert send_ids <= expected_ids <= send_ids | get_send_ids(report, "client_send_id")
 
 
 def test_daemons_continue_from_files_of_earlier_release(fleet, release_files):

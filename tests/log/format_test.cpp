@@ -164,6 +164,25 @@ TEST(LogFormatTest, StoresEventWithItsAgeAtTheCommit) {
   EXPECT_EQ(commit.batch.events, batch.events);
 }
 
+TEST(LogFormatTest, ReadsWriterRecordWithUnknownField) {
+  const WriterRecord record{RunId{1}, RunId{2}, 3, true, {PublicKey{{std::byte{7}}}}};
+  const std::string fields = "040108020c031001152007" + std::string(62, '0');
+  // The time, an event of kind 64 without a subject, the detail, the count and the age.
+  EXPECT_EQ(encode_writer_record(WallTime{100ms}, record),
+            get_golden_segment("640f40002a" + fields + "0100"));
+  EXPECT_EQ(decode_writer_record(get_golden_segment("640f40002c" + fields + "78090100")), record);
+}
+
+TEST(LogFormatTest, SkipsUnknownEventKindAndKeepsUnknownReason) {
+  Commit commit;
+  ASSERT_TRUE(CommitDecoder{kFormatVersion}.decode_commit(get_golden_segment("64"
+                                                                             "0f3f00017a0100"
+                                                                             "0e7f05"),
+                                                          commit));
+  EXPECT_THAT(commit.batch.events, IsEmpty());
+  EXPECT_THAT(commit.batch.closed, ElementsAre(ConnectionClosedRecord{{}, ResetReason{0x7F}, 5}));
+}
+
 TEST(LogFormatTest, TreatsTruncationAtAnyOffsetAsTornTail) {
   const auto segment = get_golden_segment();
   for (std::size_t size = 0; size < segment.size(); ++size) {

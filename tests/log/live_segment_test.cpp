@@ -104,6 +104,8 @@ TEST_F(LiveSegmentTest, CommitAfterTruncationIsReadable) {
   }
   fs::resize_file(list_segments().front(), 0);
   ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(100)));
+  EXPECT_FALSE(read_log(directory.get_path(), [](const Commit& /*commit*/) {}));
+  fs::remove(list_segments().front());
   EXPECT_THAT(read_deliveries(), ElementsAre(100));
 }
 

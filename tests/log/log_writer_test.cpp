@@ -230,7 +230,12 @@ TEST_F(LogWriterTest, FullBacklogFirstLosesOnlySendIdsOfClients) {
   ASSERT_EQ(wait_for_result(), (CommitResult{2, true}));
   ASSERT_THAT(committed_batches.back().ranges, SizeIs(4));
   EXPECT_EQ(committed_batches.back().ranges[1],
-            (RangeRecord{ConnectionId{2}, RangeKind::sent, {}, 10, encode_logged_send_id({}), 10}));
+            (RangeRecord{ConnectionId{2},
+                         RangeKind::sent,
+                         {},
+                         10,
+                         encode_logged_send_id({DaemonSendId::kUnknownClient}),
+                         10}));
 }
 
 TEST_F(LogWriterTest, CommitsSubmittedBatchesOnDestruction) {

@@ -15,6 +15,14 @@ class DamagedInputTest : public ReconcilerTest {
     std::fstream{segment}.seekp(static_cast<std::streamoff>(offset)).put('x');
   }
 
+  /// Returns the end of the first corrupt range.
+  std::size_t damage_frame(std::size_t offset) {
+    damage_byte(offset);
+    resolve_ranges();
+    const log::ByteRange range = log_index.input.corrupt_ranges.at(0).bytes;
+    return range.offset + range.size;
+  }
+
   void add_intact_segment() {
     ++opened.epoch;
     write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 5)});
@@ -25,19 +33,21 @@ class DamagedInputTest : public ReconcilerTest {
       {make_range(RangeKind::delivered, 0, 10), make_range(RangeKind::delivered, 10, 20)});
 };
 
-TEST_F(DamagedInputTest, FirstFrameCostsOnlyItsOwnRecords) {
-  damage_byte(log::kSegmentHeaderSize);
-  EXPECT_THAT(resolve_ranges(), ElementsAre("0-20 received"));
-  EXPECT_THAT(log_index.input.corrupt_ranges, SizeIs(1));
+TEST_F(DamagedInputTest, EachOfTheFirstFramesCostsOnlyItsOwnRecords) {
+  const auto backup = directory.get_path() / "backup";
+  copy_file(segment, backup);
+  std::size_t offset = log::kSegmentHeaderSize;
+  for (int frame_index = 0; frame_index < 2; ++frame_index) {
+    copy_file(backup, segment, std::filesystem::copy_options::overwrite_existing);
+    offset = damage_frame(offset);
+    EXPECT_THAT(resolve_ranges(), ElementsAre("0-20 received"));
+    EXPECT_THAT(log_index.input.corrupt_ranges, SizeIs(1));
+  }
 }
 
 TEST_F(DamagedInputTest, FramesWithoutTheirOpeningCountAsCorrupt) {
-  damage_byte(log::kSegmentHeaderSize);
-  resolve_ranges();
-  damage_byte(log::kSegmentHeaderSize + log_index.input.corrupt_ranges.at(0).bytes.size);
-  resolve_ranges();
-  EXPECT_EQ(log_index.input.corrupt_ranges.at(0).bytes.size,
-            file_size(segment) - log::kSegmentHeaderSize - log::kSegmentTrailerSize);
+  const std::size_t end_offset = damage_frame(damage_frame(damage_frame(log::kSegmentHeaderSize)));
+  EXPECT_EQ(end_offset, file_size(segment) - log::kSegmentTrailerSize);
 }
 
 TEST_F(DamagedInputTest, IntactCopyReplacesCorruptOne) {

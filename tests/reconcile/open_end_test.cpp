@@ -1,6 +1,5 @@
 #include "base/command_range.h"
 #include "base/logged_send_id.h"
-#include "known_issues/expected_failure.h"
 #include "log/file_size_limit.h"
 #include "reconcile/reconciler_fixture.h"
 
@@ -42,13 +41,12 @@ TEST_F(OpenEndTest, FollowsArrivalsThatReceiverCouldNotConfirm) {
   expect_open_ends({"10- not_delivered"});
 }
 
-TEST_F(OpenEndTest, ExplainsConnectionThatOnlyReceiverHasLogged) {
+TEST_F(OpenEndTest, FollowsConnectionThatOnlyReceiverHasLogged) {
   write_crashed_log();
   ++opened.epoch;
   write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 3)});
-  EXPECT_THAT(resolve_ranges(),
-              testing::UnorderedElementsAre("0-3 delivered", "0-5 indeterminate"));
-  expect_open_ends({"5- indeterminate"});
+  EXPECT_THAT(resolve_ranges(), testing::UnorderedElementsAre("0-3 received", "0-5 indeterminate"));
+  expect_open_ends({"5- indeterminate", "0- indeterminate", "3- indeterminate"});
 }
 
 TEST_F(OpenEndTest, CountsNoDatagramOfArchivedSegments) {
@@ -63,11 +61,18 @@ TEST_F(OpenEndTest, CountsNoDatagramOfArchivedSegments) {
 }
 
 TEST_F(OpenEndTest, FollowsCrashBetweenTwoSegmentsOnceSenderHasRestarted) {
-  write_segment(Role::robot, {make_range(RangeKind::sent, 0, 5)});
+  SimulatedRun run = start_run(Role::robot);
+  ASSERT_TRUE(
+      run.commit_batch({.opened = {opened}, .ranges = {make_range(RangeKind::sent, 0, 5)}}));
+  const auto segment = log::find_segments(directory.get_path())->back();
+  rename(segment, directory.get_path() / segment.filename());
+  create_directory(segment.parent_path() / ".000.tmp");  // Fails the next segment.
+  ASSERT_FALSE(run.commit_batch({.ranges = {make_range(RangeKind::sent, 5, 6)}}));
+  run.crash();
+  remove(segment.parent_path() / ".000.tmp");
   resolve_ranges();
   expect_open_ends({});
-  ++opened.epoch;
-  write_segment(Role::robot, {}, {{kOpened.connection_id}});
+  start_run(Role::robot).stop();
   resolve_ranges();
   expect_open_ends({"5- indeterminate"});
 }
@@ -154,6 +159,16 @@ TEST_F(FailedCommitTest, DatagramsOfConnectionWithoutSuccessfulCommitHaveRows) {
               testing::ElementsAre("0-1 indeterminate", "1-4 indeterminate", "4-5 indeterminate"));
 }
 
+TEST_F(FailedCommitTest, DatagramsAfterLostCloseRecordHaveRows) {
+  ASSERT_TRUE(writer->commit_batch(
+      {}, {.opened = {kOpened}, .ranges = {make_range(RangeKind::sent, 0, 5)}}));
+  fail_commits(5, 5, {.closed = {{kOpened.connection_id}}});
+  ASSERT_TRUE(writer->commit_batch({}, {}));
+  write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 20)});
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-5 delivered", "5-20 delivered"));
+  expect_open_ends({"20- indeterminate"});
+}
+
 TEST_F(FailedCommitTest, SendIdOfTwoClientsIsAmbiguous) {
   LogBatch batch;
   for (std::uint64_t sequence = 1; sequence < 7; ++sequence) {
@@ -179,9 +194,10 @@ TEST_F(FailedCommitTest, DatagramsHaveRowsIfDiskIsFullUntilExit) {
   fail_commits(5, 10, {.closed = {{kOpened.connection_id}}});
   create_directory(make_config(Role::robot).state_directory / "log/.000.tmp");
   writer.reset();  // It can write a trailer, as on a full disk, but no new segment.
-  const bool has_rows = resolve_ranges().size() > 1 || !std::exchange(open_ends, {}).empty();
-  expect_known_issue("`reconcile` lacks rows if a disk fault lasts until the sender ends", has_rows,
-                     "sequence numbers 5 to 9 have no row");
+  write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 7)},
+                {{kOpened.connection_id, ResetReason::timeout, 7}});
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-5 delivered", "5-7 delivered"));
+  expect_open_ends({"7- not_delivered"});
 }
 
 TEST_F(FailedCommitTest, CommandsOfConnectionWithoutSuccessfulCommitHaveRows) {

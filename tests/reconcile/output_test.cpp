@@ -19,9 +19,9 @@ TEST(ReconcileOutputTest, CsvKeepsNamesAsText) {
   make_csv_writer(stream)->write_finding(kFinding);
   EXPECT_EQ(stream.str(),
             "robot,gateway,epoch,connection_id,direction,first_sequence,count,first_send_id,"
-            "logged_at,resolution\n"
+            "logged_at,resolution,client,client_send_id\n"
             "\"'=SUM(\"\"a\"\",1)\",north,7,0x00000000000000ff,down,10,2,12,"
-            "1970-01-02T00:00:00Z,not_delivered\n");
+            "1970-01-02T00:00:00Z,not_delivered,,\n");
 }
 
 TEST(ReconcileOutputTest, JsonIsOneDocumentForAnyNumberOfFindings) {

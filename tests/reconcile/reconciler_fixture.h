@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "log/synthetic_traffic.h"
+#include "reconcile/simulated_run.h"
 #include "runtime/io/temporary_directory.h"
 #include "runtime/log/segment_directory.h"
 #include "runtime/log/segment_writer.h"
@@ -31,6 +32,11 @@ class ReconcilerTest : public testing::Test {
     log::LogConfig config = make_config(role);
     config.max_segment_size = 1;
     return config;
+  }
+
+  /// Starts a run of the end `role` of the connection `opened`.
+  [[nodiscard]] SimulatedRun start_run(Role role, std::size_t worker_count = 1) const {
+    return {make_config(role), {make_connection_key(opened).get_key(role)}, worker_count};
   }
 
   /// Adds a segment with one commit per range to the log of `role`, and returns its path.

@@ -1,4 +1,3 @@
-#include "known_issues/expected_failure.h"
 #include "reconcile/reconciler_fixture.h"
 
 namespace mpdgram::reconcile {
@@ -16,9 +15,9 @@ class RelayResolverTest : public ReconcilerTest {
                              {get_key_prefix(operator_leg.robot_key), kOpened.epoch, 100},
                              is_only_copy,
                              40};
-    log::SegmentWriter gateway_log{make_config(Role::gateway)};
-    ASSERT_TRUE(gateway_log.commit_batch(
-        {}, {.opened = gateway_connections, .events = {encode_relayed_range(range)}}));
+    SimulatedRun gateway{make_config(Role::gateway), gateway_keys};
+    ASSERT_TRUE(gateway.commit_batch(
+        {.opened = gateway_connections, .events = {encode_relayed_range(range)}}));
     log::SegmentWriter operator_log{
         {.state_directory = directory.get_path() / "operator", .role = Role::robot}};
     ASSERT_TRUE(operator_log.commit_batch(
@@ -35,11 +34,15 @@ class RelayResolverTest : public ReconcilerTest {
         uplink.push_back(description);
       }
     }
+    expect_open_ends(expected_open_ends);
     return uplink;
   }
 
   std::vector<ConnectionOpenedRecord> gateway_connections{kOpened};
   RangeKind operator_kind = RangeKind::delivered;
+  std::vector<PublicKey> gateway_keys{kOpened.gateway_key};
+  /// The gateway's log lacks the operator's connection.
+  std::vector<std::string> expected_open_ends{"130- not_delivered"};
 };
 
 TEST_F(RelayResolverTest, ResolvesFromOperatorLog) {
@@ -69,6 +72,7 @@ TEST_F(RelayResolverTest, IgnoresLinkToOtherGatewayWithSameEpoch) {
   PublicKey other_key = kOpened.gateway_key;
   other_key.bytes[0] ^= std::byte{0x80};
   write_logs(/*is_only_copy=*/true, other_key);
+  expected_open_ends = {};
   EXPECT_THAT(resolve_uplink(), testing::ElementsAre("0-50 indeterminate"));
 }
 
@@ -80,21 +84,13 @@ TEST_F(RelayResolverTest, ResolvesIfLegsUseDifferentKeysOfOneGateway) {
               testing::ElementsAre("0-10 indeterminate", "10-20 delivered", "20-50 indeterminate"));
 }
 
-TEST_F(RelayResolverTest, ResolvesIfLegsUseDifferentKeysAndWorkers) {
-  ConnectionOpenedRecord other = log::make_opened_record(2);
-  other.gateway_key.bytes[0] ^= std::byte{0x80};
-  log::LogConfig config = make_config(Role::gateway);
-  config.worker_index = 1;
-  ASSERT_TRUE(log::SegmentWriter{config}.commit_batch({}, {.opened = {other}}));
-  write_logs(/*is_only_copy=*/false, other.gateway_key);
-  const std::vector<std::string> expected{"0-10 indeterminate", "10-20 delivered",
-                                          "20-50 indeterminate"};
-  ASSERT_EQ(resolve_uplink(), expected);
-
-  rename(config.state_directory / log::kLogDirectoryName, directory.get_path() / "archive");
-  findings.clear();
-  expect_known_issue("An archive can hide that two keys are one gateway's",
-                     resolve_uplink() == expected, "all datagrams are indeterminate");
+TEST_F(RelayResolverTest, ResolvesFromArchiveIfOperatorUsesPreviousKeyOnAnotherWorker) {
+  gateway_keys.emplace_back(kOpened.gateway_key).bytes[0] ^= std::byte{0x80};
+  write_logs(/*is_only_copy=*/false, gateway_keys.back());
+  rename(make_config(Role::gateway).state_directory / log::kLogDirectoryName,
+         directory.get_path() / "archive");
+  EXPECT_THAT(resolve_uplink(),
+              testing::ElementsAre("0-10 indeterminate", "10-20 delivered", "20-50 indeterminate"));
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include <random>
 
 #include "base/logged_send_id.h"
-#include "known_issues/expected_failure.h"
 #include "reconcile/reconciler_fixture.h"
 
 namespace mpdgram::reconcile {
@@ -16,7 +15,8 @@ RangeRecord make_sent_range(DaemonSendId id, SequenceNumber first, SequenceNumbe
 
 class SendIdTranslatorTest : public ReconcilerTest {
  protected:
-  /// Returns each finding as "FIRST_SEQUENCE+COUNT SEND_ID".
+  /// Returns each finding as "FIRST_SEQUENCE+COUNT SEND_ID", and "CLIENT:SEND_ID" if it has a
+  /// client.
   std::vector<std::string> list_send_ids() {
     resolve_ranges();
     std::vector<std::string> descriptions;
@@ -25,6 +25,9 @@ class SendIdTranslatorTest : public ReconcilerTest {
       descriptions.push_back(
           fmt::format("{}+{} {}", range.first_sequence, range.count,
                       range.first_send_id ? fmt::to_string(*range.first_send_id) : "none"));
+      if (const auto id = finding.first_client_send) {
+        descriptions.back() += fmt::format(" {}:{}", id->client, id->send_id);
+      }
     }
     return descriptions;
   }
@@ -35,30 +38,45 @@ TEST_F(SendIdTranslatorTest, OmitsIdentifiersOfDaemonAndOfSeveralClients) {
                 {make_sent_range({2, 0}, 0, 10), make_sent_range({3, 4}, 10, 13),
                  make_sent_range({DaemonSendId::kNoClient, 13}, 13, 15)},
                 {{kOpened.connection_id}});
-  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+4 0", "4+3 none", "7+3 7", "10+5 none"));
+  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+4 0 2:0", "4+3 none 2:4", "7+3 7 2:7",
+                                                    "10+3 none 3:4", "13+2 none"));
 }
 
-TEST_F(SendIdTranslatorTest, OmitsIdentifiersThatAnotherClientMayHaveUsedAfterLastCommit) {
-  write_segment(Role::robot, {make_sent_range({2, 0}, 0, 10), make_sent_range({3, 4}, 10, 13)});
-  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+4 0", "4+9 none"));
+TEST_F(SendIdTranslatorTest, KeepsIdentifiersOfOnlyClient) {
+  write_segment(Role::robot, {make_sent_range({}, 0, 10), make_sent_range({2, 4}, 10, 13)},
+                {{kOpened.connection_id}});
+  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+10 none", "10+3 4 2:4"));
 }
 
-TEST_F(SendIdTranslatorTest, KeepsIdentifiersOfOnlyClientWithoutLastRecord) {
-  write_segment(Role::robot, {make_sent_range({}, 0, 10), make_sent_range({2, 4}, 10, 13)});
-  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+10 none", "10+3 4"));
-}
-
-// Another client has sent the datagrams 10 to 13 as its 0 to 3, after the last commit.
-TEST_F(SendIdTranslatorTest, OmitsIdentifiersOfClientThatNoCommitHas) {
+// Another client may have sent the datagrams 10 to 13 as its 0 to 3, after the last commit.
+TEST_F(SendIdTranslatorTest, OmitsIdentifiersWithoutCloseRecord) {
   write_segment(Role::robot, {make_sent_range({2, 0}, 0, 10)});
   write_segment(Role::gateway,
                 {make_range(RangeKind::gap, 0, 10), make_range(RangeKind::delivered, 10, 13)});
-  const std::string first_row = list_send_ids().at(0);
-  expect_known_issue("A send identifier can name another client's datagram", first_row != "0+10 0",
-                     first_row);
+  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+10 none 2:0", "10+3 none"));
 }
 
-TEST_F(SendIdTranslatorTest, ComparesAllTakeoversOfOperator) {
+TEST_F(SendIdTranslatorTest, OmitsIdentifiersIfAnySegmentOfConnectionIsMissing) {
+  {
+    log::SegmentWriter writer{make_rotating_config(Role::robot)};
+    ASSERT_TRUE(writer.commit_batch({}, {.opened = {opened}}));
+    ASSERT_TRUE(writer.commit_batch({}, {.ranges = {make_sent_range({2, 0}, 0, 10)}}));
+    ASSERT_TRUE(writer.commit_batch({}, {.ranges = {make_sent_range({3, 0}, 10, 12)}}));
+    ASSERT_TRUE(writer.commit_batch({}, {.closed = {{opened.connection_id}}}));
+  }
+  remove(log::find_segments(directory.get_path())->at(2));
+  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+10 none 2:0"));
+}
+
+TEST_F(SendIdTranslatorTest, OmitsIdentifiersIfBacklogHasDroppedClients) {
+  write_segment(
+      Role::robot,
+      {make_sent_range({2, 0}, 0, 10), make_sent_range({DaemonSendId::kUnknownClient}, 10, 13)},
+      {{kOpened.connection_id}});
+  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+10 none 2:0", "10+3 none"));
+}
+
+TEST_F(SendIdTranslatorTest, OmitsIdentifiersOfOperator) {
   for (const std::uint64_t first_id : {0U, 8U}) {
     ++opened.epoch;
     EventRecord pending = encode_pending_commands({first_id << 32U, 1, first_id << 32U, 0});
@@ -69,7 +87,7 @@ TEST_F(SendIdTranslatorTest, ComparesAllTakeoversOfOperator) {
                                          .closed = {{opened.connection_id}},
                                          .events = {pending}}));
   }
-  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+8 0", "8+2 none", "0+2 none", "2+8 10"));
+  EXPECT_THAT(list_send_ids(), testing::ElementsAre("0+10 none 2:0", "0+10 none 2:8"));
 }
 
 TEST(DaemonSendIdTest, AlternatingClientsCostHalfABytePerDatagram) {

@@ -1,6 +1,5 @@
 #include "runtime/timeline/timeline.h"
 
-#include "known_issues/expected_failure.h"
 #include "log/file_size_limit.h"
 #include "reconcile/reconciler_fixture.h"
 #include "runtime/log/log_writer.h"
@@ -11,6 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::ElementsAre;
+using testing::Field;
+using timeline::Entry;
 
 constexpr WallTime kIncidentTime{std::chrono::days{20'000}};
 
@@ -22,7 +23,15 @@ class TimelineTest : public ReconcilerTest {
 
   /// Adds a segment with `batch` to the log of `role`.
   void write_run(Role role, WallTime time, const LogBatch& batch) const {
-    ASSERT_TRUE(log::SegmentWriter{make_config(role)}.commit_batch(time, batch));
+    ASSERT_TRUE(start_run(role).commit_batch(batch, time));
+  }
+
+  /// Returns the entries of all robots whose kind is `crash`.
+  [[nodiscard]] std::vector<timeline::Entry> list_crashes(timeline::Query query = {}) const {
+    query.has_all_robots = true;
+    auto entries = timeline::read_timeline({&directory.get_path(), 1}, query).value().entries;
+    std::erase_if(entries, [](const timeline::Entry& entry) { return entry.kind != "crash"; });
+    return entries;
   }
 
   /// Returns each entry as "ROBOT KIND".
@@ -89,26 +98,38 @@ TEST_F(TimelineTest, ListsCrashBeforeTrailerOfPreviousSegmentOnce) {
 }
 
 TEST_F(TimelineTest, ListsGatewayWithPreviousKeyUnderOneName) {
-  log::LogConfig config = make_config(Role::gateway);
-  for (const std::uint8_t number : std::array<std::uint8_t, 2>{1, 2}) {
-    opened = log::make_opened_record(number, "r");
-    opened.gateway_key.bytes[0] = std::byte{number};
-    config.worker_index = number;
-    ASSERT_TRUE(log::SegmentWriter{config}.commit_batch(kIncidentTime, {.opened = {opened}}));
-    const auto segment = log::find_segments(config.state_directory)->back();
-    resize_file(segment, file_size(segment) - log::kSegmentTrailerSize);
+  const std::vector<PublicKey> keys{{{std::byte{1}}}, {{std::byte{2}}}};
+  SimulatedRun run{make_config(Role::gateway), keys, 2};
+  for (const std::uint8_t index : std::array<std::uint8_t, 2>{0, 1}) {
+    opened = log::make_opened_record(index, "r");
+    opened.gateway_key = keys[index];
+    ASSERT_TRUE(run.commit_batch({.opened = {opened}}, kIncidentTime + index * 1h, index));
   }
-  log::recover_segments(config.state_directory / log::kLogDirectoryName);
+  run.crash();
+  log::recover_segments(make_config(Role::gateway).state_directory / log::kLogDirectoryName);
+  rename(make_config(Role::gateway).state_directory / log::kLogDirectoryName,
+         directory.get_path() / "archive");
   const auto expect_entries = [this](const std::string& name) {
     const auto result =
         timeline::read_timeline({&directory.get_path(), 1}, {.has_all_robots = true});
-    EXPECT_THAT(result->entries, testing::Each(testing::Field(&timeline::Entry::gateway, name)));
-    EXPECT_EQ(std::ranges::count(result->entries, "crash", &timeline::Entry::kind), 1);
+    EXPECT_THAT(result->entries, testing::Each(Field(&Entry::gateway, name)));
+    EXPECT_THAT(list_crashes(), ElementsAre(Field(&Entry::time, kIncidentTime + 1h)));
   };
-  expect_entries("gateway");
+  expect_entries("archive");
   opened.peer_name = "192.0.2.1:7000";
   write_run(Role::robot, kIncidentTime, {.opened = {opened}});
   expect_entries(opened.peer_name);
+}
+
+TEST_F(TimelineTest, SeparatesGatewayThatHasStartedFromCopyOfAnother) {
+  write_run(Role::gateway, kIncidentTime, {.opened = {opened}});
+  opened.peer_name = "192.0.2.1:7000";
+  write_run(Role::robot, kIncidentTime, {.opened = {opened}});
+  opened = log::make_opened_record(2, "r2");
+  opened.gateway_key.bytes[0] = std::byte{9};
+  write_run(Role::gateway, kIncidentTime + 1s, {.opened = {opened}});
+  const auto result = timeline::read_timeline({&directory.get_path(), 1}, {.robot = "r2"});
+  EXPECT_THAT(result->entries, ElementsAre(Field(&Entry::gateway, to_string(opened.gateway_key))));
 }
 
 TEST_F(TimelineTest, ListsCrashInRotationWithoutConnectionOnce) {
@@ -118,45 +139,60 @@ TEST_F(TimelineTest, ListsCrashInRotationWithoutConnectionOnce) {
     ASSERT_TRUE(writer.commit_batch(kIncidentTime + 1s, make_refusal()));
   }
   const auto segments = log::find_segments(directory.get_path()).value();
-  for (const auto& segment : segments) {
-    resize_file(segment, file_size(segment) - log::kSegmentTrailerSize);
-  }
+  std::ranges::for_each(segments, remove_trailer);
   log::recover_segments(segments.back().parent_path());
-  const auto crash_count = std::ranges::count(list_entries({}), "robot crash");
-  ASSERT_GT(crash_count, 0);
-  expect_known_issue("`events` can miscount a crash", crash_count == 1, "it is listed twice");
+  EXPECT_THAT(list_crashes(), ElementsAre(Field(&Entry::time, kIncidentTime + 1s)));
 }
 
-TEST_F(TimelineTest, ListsCrashOfOperatorBeforeItsFirstCommit) {
-  const auto count_crashes = [this](log::DiskAccess disk_access) {
-    std::filesystem::remove_all(make_config(Role::robot).state_directory);
-    write_run(Role::robot, kIncidentTime, make_refusal());
+TEST_F(TimelineTest, ListsCrashOfOperatorBeforeItsFirstCommitOnce) {
+  const auto open_links = [this] {
     log::LogConfig config = make_config(Role::robot);
-    config.disk_access = disk_access;
-    const auto crashed_writer = log::open_log_writer(config).value();
-    log::open_log_writer(config).value().reset();
-    return std::ranges::count(list_entries({}), "robot crash");
+    config.disk_access = log::DiskAccess::deferred;
+    config.run = std::make_shared<log::Run>(directory.get_path(), std::vector{opened.robot_key},
+                                            /*is_operator=*/true);
+    for (const char* name : {"gateway-0", "gateway-1"}) {
+      config.state_directory = directory.get_path() / name;
+      log::open_log_writer(config).value().reset();
+    }
+    return config.run;
   };
-  ASSERT_EQ(count_crashes(log::DiskAccess::blocking), 1);
-  expect_known_issue("`events` can miscount a crash", count_crashes(log::DiskAccess::deferred) == 1,
-                     "it is not listed");
+  const auto crashed_run = open_links();
+  open_links();
+  EXPECT_THAT(list_crashes(), ElementsAre(Field(&Entry::detail, "before_restart")));
 }
 
 TEST_F(TimelineTest, ListsCrashWhoseSegmentWasArchivedBeforeRestart) {
-  const log::LogConfig config = make_config(Role::robot);
-  create_directory(config.state_directory);
-  const auto crashed_writer = log::open_log_writer(config).value();
-  const WallTime commit_time = log::read_wall_time() + 24h;
-  write_run(Role::robot, commit_time, make_refusal());
+  SimulatedRun run = start_run(Role::robot);
+  ASSERT_TRUE(run.commit_batch(make_refusal(), kIncidentTime));
+  run.crash();
   const auto segment = log::find_segments(directory.get_path())->back();
-  resize_file(segment, file_size(segment) - log::kSegmentTrailerSize);
-  create_directory(directory.get_path() / "archive");
-  rename(segment, directory.get_path() / "archive" / segment.filename());
-  log::open_log_writer(config).value().reset();
+  rename(segment, directory.get_path() / segment.filename());
+  start_run(Role::robot).stop();
+  EXPECT_THAT(list_crashes(), ElementsAre(Field(&Entry::time, kIncidentTime)));
+  EXPECT_THAT(list_crashes({.until = kIncidentTime}), testing::SizeIs(1));
+  EXPECT_THAT(list_crashes({.since = kIncidentTime + 24h}), testing::IsEmpty());
 
-  ASSERT_THAT(list_entries({.until = commit_time - 1s}), testing::IsEmpty());
-  expect_known_issue("`events` can miscount a crash",
-                     std::ranges::count(list_entries({}), "robot crash") == 1, "it is not listed");
+  remove(directory.get_path() / segment.filename());
+  EXPECT_THAT(list_crashes(), ElementsAre(Field(&Entry::detail, "before_restart")));
+}
+
+TEST_F(TimelineTest, ListsNoCrashIfPowerLossAfterOrderlyExitRemovesTrailer) {
+  write_run(Role::robot, kIncidentTime, make_refusal());
+  remove_trailer(log::find_segments(directory.get_path())->back());
+  start_run(Role::robot).stop();
+  EXPECT_THAT(list_crashes(), testing::IsEmpty());
+}
+
+TEST_F(TimelineTest, ListsNoCrashAfterStartFromBackupOfRunningEndpoint) {
+  const auto state_directory = make_config(Role::robot).state_directory;
+  SimulatedRun run = start_run(Role::robot);
+  ASSERT_TRUE(run.commit_batch(make_refusal(), kIncidentTime));
+  copy(state_directory, directory.get_path() / "backup", std::filesystem::copy_options::recursive);
+  run.stop();
+  remove_all(state_directory);
+  rename(directory.get_path() / "backup", state_directory);
+  start_run(Role::robot).stop();
+  EXPECT_THAT(list_crashes(), testing::IsEmpty());
 }
 
 TEST_F(TimelineTest, NamesTheWriterOfEachSegmentOfASharedArchive) {

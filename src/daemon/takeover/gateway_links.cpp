@@ -49,6 +49,9 @@ void delete_expired_segments_of_unused_links(const RobotConfig& config, std::siz
 Result<void> GatewayLinks::open_links(const RobotConfig& config) {
   config_ = config;
   store_ = std::make_shared<driver::GatewayStore>(config, /*is_operator=*/true);
+  run_ = std::make_shared<log::Run>(config.state_directory,
+                                    std::vector{derive_public_key(config.private_key)},
+                                    /*is_operator=*/true);
   groups_ = membership::GatewayGroups{config.gateways};
   Result<void> result;
   for (std::size_t index = 0; result && index < config.gateways.size(); ++index) {
@@ -128,9 +131,10 @@ Result<void> GatewayLinks::add_link(RobotConfig config) {
     config.capture_file += fmt::format(".{}", gateway_index);
   }
   const std::size_t group = assign_group(config.gateways.front());
-  const api::MembershipOptions membership{store_, [this, group](const GatewayAddress& gateway) {
-                                            return assign_group(gateway) == group;
-                                          }};
+  const api::MembershipOptions membership{
+      store_,
+      [this, group](const GatewayAddress& gateway) { return assign_group(gateway) == group; },
+      run_};
   return api::open_socket_robot(config, io::Clock{}, membership)
       .and_then([&](std::unique_ptr<api::InternalRobot> endpoint) {
         // A client learns the position of a command in its takeover, not in this connection.

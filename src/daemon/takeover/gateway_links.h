@@ -10,6 +10,7 @@
 #include "daemon/status/snapshot.h"
 #include "runtime/driver/gateway_store.h"
 #include "runtime/io/poller.h"
+#include "runtime/log/run.h"
 #include "takeover/operator/takeover_client.h"
 
 namespace mpdgram::daemon {
@@ -53,6 +54,7 @@ class GatewayLinks {
   std::uint64_t next_token_;
   RobotConfig config_;
   std::shared_ptr<driver::GatewayStore> store_;  ///< Shared by the endpoints of all links.
+  std::shared_ptr<log::Run> run_;                ///< Likewise.
   membership::GatewayGroups groups_;
   std::uint64_t applied_revision_ = 0;
   TimePoint next_update_time_ = TimePoint::min();

@@ -15,21 +15,26 @@ constexpr std::uint64_t kExtraToken = kTimerToken + 3;
 
 Result<SharedFiles> open_shared_files(const std::filesystem::path& state_directory,
                                       const std::filesystem::path& capture_file,
-                                      log::DiskAccess disk_access) {
-  const auto state_lock = disk_access == log::DiskAccess::blocking
-                              ? log::lock_state_directory(state_directory)
-                              : nullptr;
+                                      std::span<const PrivateKey> keys,
+                                      std::shared_ptr<log::Run> operator_run) {
+  const auto state_lock = operator_run ? nullptr : log::lock_state_directory(state_directory);
   return state_lock.and_then([&](auto lock) -> Result<SharedFiles> {
+    std::vector<PublicKey> public_keys(keys.size());
+    std::ranges::transform(keys, public_keys.begin(), derive_public_key);
+    const auto run = operator_run ? std::move(operator_run)
+                                  : std::make_shared<log::Run>(state_directory, public_keys,
+                                                               /*is_operator=*/false, lock);
     if (capture_file.empty()) {
-      return SharedFiles{lock, nullptr};
+      return SharedFiles{lock, run};
     }
     return io::PacketCapture::open(capture_file).map([&](auto capture) {
-      return SharedFiles{lock, std::move(capture)};
+      return SharedFiles{lock, run, std::move(capture)};
     });
   });
 }
 
 Result<DriverResources> open_driver_resources(const SharedFiles& files, log::LogConfig log_config) {
+  log_config.run = files.run;
   log_config.state_lock = files.state_lock;
   log_config.write_times = files.write_times;
   auto poller = io::Poller::open();

@@ -15,6 +15,7 @@ namespace mpdgram::driver {
 /// The files that the workers of one endpoint share.
 struct SharedFiles {
   std::shared_ptr<log::StateLock> state_lock;
+  std::shared_ptr<log::Run> run;
   std::shared_ptr<io::PacketCapture> capture;  ///< Null without a capture file.
   /// Duplicates that keep every worker's socket open until the last worker ends. Closing one
   /// earlier would change the indices by which the kernel steers packets to the others.
@@ -23,9 +24,10 @@ struct SharedFiles {
   std::shared_ptr<log::SegmentWriteTimes> write_times = std::make_shared<log::SegmentWriteTimes>();
 };
 
+/// Starts a run with `keys`, unless the endpoint is a link of `operator_run`.
 [[nodiscard]] Result<SharedFiles> open_shared_files(
     const std::filesystem::path& state_directory, const std::filesystem::path& capture_file,
-    log::DiskAccess disk_access = log::DiskAccess::blocking);
+    std::span<const PrivateKey> keys, std::shared_ptr<log::Run> operator_run = nullptr);
 
 /// The operating system resources of one SocketDriver.
 struct DriverResources {

@@ -29,7 +29,7 @@ std::size_t merge_sent_records(std::vector<RangeRecord>& records) {
         last->connection_id == record.connection_id &&
         last->first_sequence + last->count == record.first_sequence &&
         decode_logged_send_id(record.first_send_id)) {
-      last->first_send_id = encode_logged_send_id({});
+      last->first_send_id = encode_logged_send_id({DaemonSendId::kUnknownClient});
       last->count += record.count;
     } else {
       merged.push_back(record);

@@ -5,7 +5,35 @@
 #include <utility>
 
 #include "base/logged_send_id.h"
+#include "core/wire/field_codec.h"
 #include "runtime/log/varint.h"
+
+namespace mpdgram::log {
+
+/// The conversion of a field that has keys without separators.
+struct ConcatenatedKeys {
+  using Encoded = std::vector<std::byte>;
+
+  static Encoded to_encoded(std::span<const PublicKey> keys) {
+    const auto bytes = std::as_bytes(keys);
+    return {bytes.begin(), bytes.end()};
+  }
+  static void from_encoded(const Encoded& bytes, std::vector<PublicKey>& keys) {
+    keys.resize(bytes.size() / kKeySize);
+    std::copy_n(bytes.begin(), keys.size() * kKeySize,
+                std::as_writable_bytes(std::span{keys}).begin());
+  }
+};
+
+}  // namespace mpdgram::log
+
+template <>
+struct mpdgram::wire::Schema<mpdgram::log::WriterRecord> {
+  using Record = log::WriterRecord;
+  using Fields = FieldList<Field<1, &Record::run_id>, Field<2, &Record::crashed_run_id>,
+                           Field<3, &Record::previous_segment_id>, Field<4, &Record::is_operator>,
+                           Field<5, &Record::keys, log::ConcatenatedKeys>>;
+};
 
 namespace mpdgram::log {
 namespace {
@@ -27,6 +55,11 @@ constexpr unsigned kNamesClient = 0x40;
 constexpr unsigned kContinuesCounter = 0x80;
 /// Stands for several `sent` records. It has the index of a counter for each datagram, in 4 bits.
 constexpr unsigned kListsCounters = kNamesClient | kContinuesCounter;
+
+/// The kind of the event whose detail is a WriterRecord. The lower ones are left to EventKind.
+constexpr EventKind kWriterKind{64};
+/// A later release may write values that this one does not know.
+constexpr std::uint64_t kEnumerationLimit = 256;
 
 constexpr std::size_t kCounterCount = 16;
 /// With the index of its counter, such a distance fits into two bytes.
@@ -254,7 +287,7 @@ class RecordReader {
       record.first_sequence = accept_range(read_field(kImpliesSequence, context_.next_sequence),
                                            record.count, context_.next_sequence);
     } else {
-      record.refusal_reason = static_cast<RefusalReason>(read_less_than(kRefusalReasonCount));
+      record.refusal_reason = static_cast<RefusalReason>(read_less_than(kEnumerationLimit));
     }
     if (has_send_id(kind)) {
       record.first_send_id = accept_range(read_send_id(), record.count, context_.next_send_id);
@@ -265,13 +298,13 @@ class RecordReader {
 
   ConnectionClosedRecord read_closed(ConnectionId connection_id) {
     return {.connection_id = connection_id,
-            .reason = static_cast<ResetReason>(read_less_than(kResetReasonCount)),
+            .reason = static_cast<ResetReason>(read_less_than(kEnumerationLimit)),
             .first_undelivered_sequence = read_varint(input_)};
   }
 
   EventRecord read_event(ConnectionId connection_id, WallTime commit_time) {
     return {.connection_id = connection_id,
-            .kind = static_cast<EventKind>(read_less_than(kEventKindCount)),
+            .kind = static_cast<EventKind>(read_less_than(kEnumerationLimit)),
             .subject = read_text(),
             .detail = read_text(),
             .count = read_varint(input_),
@@ -362,6 +395,29 @@ std::uint64_t CommitEncoder::get_connection_number(ConnectionId connection_id) c
   return entry == connection_numbers_.end() ? 0 : entry->second;
 }
 
+std::vector<std::byte> encode_writer_record(WallTime time, const WriterRecord& record) {
+  const std::vector<std::byte> fields = wire::encode_fields(record);
+  EventRecord event{.kind = kWriterKind, .time = time};
+  event.detail.assign(reinterpret_cast<const char*>(fields.data()), fields.size());
+  CommitEncoder encoder;
+  const auto payload = encoder.encode_commit(time, {.events = {event}});
+  return {payload.begin(), payload.end()};
+}
+
+std::optional<WriterRecord> decode_writer_record(std::span<const std::byte> payload) {
+  wire::ByteReader input{payload};
+  const WallTime time = WallTime{} + std::chrono::milliseconds{read_varint(input) & kTimeMask};
+  RecordReader reader{input};
+  if (reader.start_record() != kEventType) {
+    return std::nullopt;
+  }
+  const EventRecord event = reader.read_event({}, time);
+  auto record = wire::decode_fields<WriterRecord>(std::as_bytes(std::span{event.detail}));
+  return reader.is_valid() && event.kind == kWriterKind && record
+             ? std::optional{*std::move(record)}
+             : std::nullopt;
+}
+
 WallTime read_commit_time(wire::ByteReader& payload, std::uint16_t format_version) {
   const std::uint64_t unit_ms = format_version == 1 ? 1000 : 1;
   return WallTime{std::chrono::milliseconds{(read_varint(payload) * unit_ms) & kTimeMask}};
@@ -390,8 +446,9 @@ bool CommitDecoder::decode_commit(std::span<const std::byte> payload, Commit& co
       connection_ids_[reader.get_connection_number()] = batch.opened.back().connection_id;
     } else if (type == kClosedType) {
       batch.closed.push_back(reader.read_closed(connection_id));
-    } else {
-      batch.events.push_back(reader.read_event(connection_id, commit.time));
+    } else if (EventRecord event = reader.read_event(connection_id, commit.time);
+               static_cast<std::size_t>(event.kind) < kEventKindCount) {
+      batch.events.push_back(std::move(event));
     }
   }
   return reader.is_valid();

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <unordered_map>
@@ -12,6 +13,7 @@
 
 #include "base/log_record.h"
 #include "core/wire/byte_io.h"
+#include "runtime/log/writer_record.h"
 
 namespace mpdgram::log {
 
@@ -47,6 +49,12 @@ class CommitEncoder {
   std::vector<std::byte> payload_;
 };
 
+/// Returns the payload of a segment's first frame.
+[[nodiscard]] std::vector<std::byte> encode_writer_record(WallTime time,
+                                                          const WriterRecord& record);
+/// Returns nothing if `payload` is not a result of encode_writer_record.
+[[nodiscard]] std::optional<WriterRecord> decode_writer_record(std::span<const std::byte> payload);
+
 /// Reads the time at the start of a payload.
 [[nodiscard]] WallTime read_commit_time(wire::ByteReader& payload, std::uint16_t format_version);
 
@@ -56,7 +64,8 @@ class CommitDecoder {
  public:
   explicit CommitDecoder(std::uint16_t format_version) : format_version_(format_version) {}
 
-  /// Replaces the content of `commit`. Returns false if `payload` is malformed.
+  /// Replaces the content of `commit`. Returns false if `payload` is malformed. Skips events
+  /// of unknown kinds.
   [[nodiscard]] bool decode_commit(std::span<const std::byte> payload, Commit& commit);
   /// Returns true if the latest commit has a record whose connection is unknown.
   [[nodiscard]] bool has_lost_connection() const { return has_lost_connection_; }

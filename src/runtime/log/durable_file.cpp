@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <bit>
 #include <cstdio>
 
 #include <fmt/format.h>
@@ -24,6 +25,18 @@ Result<io::FileDescriptor> open_file(const std::filesystem::path& path, int flag
     return make_file_error("open", path);
   }
   return file;
+}
+
+Result<std::uint64_t> read_file_identity(const io::FileDescriptor& file) {
+  struct statx status {};
+  if (::statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0) {
+    return io::make_system_error("statx");
+  }
+  // A deleted file's inode number is reused, but not with the same creation time.
+  const std::uint64_t creation_time_ns =
+      static_cast<std::uint64_t>(status.stx_btime.tv_sec) * std::nano::den +
+      status.stx_btime.tv_nsec;
+  return creation_time_ns ^ std::rotl(std::uint64_t{status.stx_ino}, 32);
 }
 
 bool is_at_path(const io::FileDescriptor& file, const std::filesystem::path& path) {

@@ -17,6 +17,9 @@ namespace mpdgram::log {
 /// Returns true if `path` leads to the open `file`, and not to a copy or to nothing.
 [[nodiscard]] bool is_at_path(const io::FileDescriptor& file, const std::filesystem::path& path);
 
+/// Returns a value that survives renaming and rebooting, and differs for a copy of `file`.
+[[nodiscard]] Result<std::uint64_t> read_file_identity(const io::FileDescriptor& file);
+
 // In the next three functions, `path` only names `file` in errors.
 
 /// Writes all of `bytes`, which are not durable before sync_file.

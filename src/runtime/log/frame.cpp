@@ -93,9 +93,10 @@ SegmentTail parse_segment_tail(const SegmentHeader& header, std::span<const std:
   if (header.version < kTrailerVersion) {
     return {bytes.size()};
   }
+  using enum SegmentEnd;
   bytes = remove_trailing_zeros(bytes);
   const auto trailer = bytes.last(std::min(bytes.size(), kSegmentTrailerSize));
-  for (const auto end : {SegmentEnd::finished, SegmentEnd::interrupted, SegmentEnd::restored}) {
+  for (const auto end : {finished, interrupted, restored, incomplete}) {
     if (std::ranges::equal(trailer, make_segment_trailer(header, end))) {
       return {remove_trailing_zeros(bytes.first(bytes.size() - trailer.size())).size(), end};
     }

@@ -44,6 +44,8 @@ enum class SegmentEnd : std::uint8_t {
   finished = 1,  ///< The writer ended the segment. It holds all that was committed to it.
   interrupted,   ///< The writer crashed. Only a faulty disk can have lost a commit.
   restored,      ///< The file is a copy from the time of writing, and may lack later commits.
+  /// The writer's last commit or its trailer has failed, so the last records may be missing.
+  incomplete,
 };
 
 void append_segment_header(std::vector<std::byte>& output, const SegmentHeader& header);

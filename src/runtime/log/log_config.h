@@ -9,6 +9,7 @@
 
 #include "runtime/log/retention.h"
 #include "runtime/log/role.h"
+#include "runtime/log/run.h"
 #include "runtime/log/state_lock.h"
 
 namespace mpdgram::log {
@@ -35,7 +36,8 @@ struct LogConfig {
   /// The waiting batches fail, and their ranges are discarded, when they hold more records.
   std::size_t max_backlog_records = std::size_t{1} << 18U;
   DiskAccess disk_access = DiskAccess::blocking;
-  // The workers of one endpoint share these two.
+  // The workers of one endpoint share these three.
+  std::shared_ptr<Run> run;  ///< If null, the writer is a run of its own, and states no key.
   std::shared_ptr<StateLock> state_lock;  ///< If null, nothing is locked.
   std::shared_ptr<SegmentWriteTimes> write_times = std::make_shared<SegmentWriteTimes>();
 };

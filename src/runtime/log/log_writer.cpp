@@ -15,7 +15,6 @@
 #include "runtime/io/event_sources.h"
 #include "runtime/log/commit_backlog.h"
 #include "runtime/log/diagnostics.h"
-#include "runtime/log/run_marker.h"
 #include "runtime/log/segment_recovery.h"
 #include "runtime/log/segment_writer.h"
 
@@ -204,26 +203,23 @@ WallTime read_wall_time() {
 Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config) {
   const auto log_directory = config.state_directory / kLogDirectoryName;
   const bool is_deferred = config.disk_access == DiskAccess::deferred;
-  std::shared_ptr<RunMarker> marker;
+  const auto recover_log = [log_directory, run = config.run] {
+    recover_segments(log_directory, run ? run->get_previous_run() : std::nullopt);
+  };
   if (config.worker_index == 0 && !is_deferred) {
-    const bool is_crash_recorded = recover_segments(log_directory);
-    marker = std::make_shared<RunMarker>(config.state_directory);
-    if (const auto crash_time = marker->get_crash_time(); crash_time && !is_crash_recorded) {
-      (void)SegmentWriter{config}.record_crash(*crash_time);
-    }
+    recover_log();
   }
   const auto writer = std::make_shared<SegmentWriter>(config);
   return start_log_writer(
       config,
-      [writer, marker](WallTime time, const LogBatch& batch) {
-        return writer->commit_batch(time, batch);
-      },
+      [writer](WallTime time, const LogBatch& batch) { return writer->commit_batch(time, batch); },
       [writer] { return writer->get_min_commit_interval(); },
       [=] {
         if (is_deferred) {
-          recover_segments(log_directory);
+          recover_log();
         }
         writer->observe_segments();
+        writer->record_previous_crash(read_wall_time());
       });
 }
 

@@ -1,5 +1,6 @@
 #include "runtime/log/segment_directory.h"
 
+#include <algorithm>
 #include <cinttypes>
 #include <cstdio>
 
@@ -21,6 +22,10 @@ std::optional<SegmentName> parse_segment_name(const fs::path& path) {
       std::sscanf(path.stem().c_str(), "%5zu-%18" SCNu64, &name.worker_index, &name.segment_index);
   return field_count == 2 && path.extension() == kSegmentExtension ? std::optional{name}
                                                                    : std::nullopt;
+}
+
+bool has_segment_id(const fs::path& path) {
+  return parse_segment_name(path) && std::ranges::count(path.stem().native(), '-') == 2;
 }
 
 Result<std::multimap<SegmentName, fs::path>> list_log_directory(const fs::path& log_directory) {

@@ -29,6 +29,10 @@ struct SegmentName {
 [[nodiscard]] std::string format_segment_name(const SegmentName& name, std::uint64_t segment_id);
 [[nodiscard]] std::optional<SegmentName> parse_segment_name(const std::filesystem::path& path);
 
+/// Returns true if `path` has a name of format_segment_name, with the identifier. A writer gives a
+/// file such a name only after its first commit is durable.
+[[nodiscard]] bool has_segment_id(const std::filesystem::path& path);
+
 /// Returns the segments of `log_directory`, without those of its subdirectories.
 [[nodiscard]] Result<std::multimap<SegmentName, std::filesystem::path>> list_log_directory(
     const std::filesystem::path& log_directory);

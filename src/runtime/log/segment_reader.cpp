@@ -11,7 +11,6 @@
 #include "runtime/log/append_file.h"
 #include "runtime/log/durable_file.h"
 #include "runtime/log/segment_directory.h"
-#include "runtime/log/segment_recovery.h"
 
 namespace mpdgram::log {
 namespace {
@@ -82,6 +81,10 @@ Result<void> read_header_and_tail(SegmentFile& file, const Result<std::uint64_t>
         if (header && bytes.size() > header->get_size() + kFrameHeaderSize) {
           wire::ByteReader payload{std::span{bytes}.subspan(header->get_size() + kFrameHeaderSize)};
           file.start_time = read_commit_time(payload, header->version);
+          const auto frame = parse_frame(std::span{bytes}.subspan(header->get_size()));
+          if (auto writer = frame ? decode_writer_record(*frame) : std::nullopt) {
+            file.writer = std::make_shared<WriterRecord>(*std::move(writer));
+          }
         }
         return read_at_offset(file.path, bytes, tail_offset);
       })
@@ -160,7 +163,7 @@ Result<SegmentFile> inspect_segment(const std::filesystem::path& path) {
   if (!file) {
     return tl::unexpected{file.error()};
   }
-  const bool has_writer = ::flock(file->get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  const bool is_live = ::flock(file->get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
   struct stat status {};
   ::fstat(file->get(), &status);
   const auto size = static_cast<std::size_t>(status.st_size);
@@ -168,7 +171,7 @@ Result<SegmentFile> inspect_segment(const std::filesystem::path& path) {
     return make_error("{}: a segment is a regular file of at most {} bytes", path.string(),
                       kMaxFileSize);
   }
-  SegmentFile segment{.path = path, .size = size, .has_writer = has_writer};
+  SegmentFile segment{.path = path, .size = size, .is_live = is_live};
   return read_header_and_tail(segment, read_file_identity(*file))
       .map([&] { return segment; })
       .map_error(make_error_prefixer(path));
@@ -180,6 +183,11 @@ Result<SegmentDamage> read_segment(const SegmentFile& file, const CommitVisitor&
   std::vector<std::byte> segment(file.size + (is_padded ? AppendFile::kBlockSize : 0));
   return read_at_offset(file.path, std::span{segment}.first(file.size), 0)
       .and_then([&] { return parse_segment(segment, visitor); })
+      .map([&](const SegmentDamage& damage) {
+        return !file.header && has_segment_id(file.path)
+                   ? SegmentDamage{.corrupt_ranges = {{0, file.size}}}
+                   : damage;
+      })
       .map_error(make_error_prefixer(file.path));
 }
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -43,10 +44,12 @@ struct SegmentFile {
   std::string path;                     ///< A std::filesystem::path takes several times the memory.
   std::size_t size = 0;                 ///< Without the padding and the trailer.
   std::optional<SegmentHeader> header;  ///< Nothing if it is torn or corrupt.
-  bool has_writer = false;              ///< Whether a running endpoint was appending to the file.
-  std::optional<SegmentEnd> end;        ///< Nothing without a trailer.
-  std::optional<WallTime> start_time;   ///< Of the first commit, whose checksum is not verified.
-  std::optional<WallTime> end_time;     ///< Of the last commit, unless that is large or damaged.
+  /// Null in a log of a version before 4, or if the first frame is damaged.
+  std::shared_ptr<const WriterRecord> writer;
+  bool is_live = false;                ///< Whether a running endpoint was appending to the file.
+  std::optional<SegmentEnd> end;       ///< Nothing without a trailer.
+  std::optional<WallTime> start_time;  ///< Of the first commit, whose checksum is not verified.
+  std::optional<WallTime> end_time;    ///< Of the last commit, unless that is large or damaged.
   bool is_original = false;  ///< Whether the file has the identity in its header, unlike a copy.
 };
 

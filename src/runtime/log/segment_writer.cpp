@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <random>
 
 #include <fmt/format.h>
 
@@ -15,9 +14,7 @@
 #include "runtime/log/commit_backlog.h"
 #include "runtime/log/counter_file.h"
 #include "runtime/log/durable_file.h"
-#include "runtime/log/run_marker.h"
 #include "runtime/log/segment_directory.h"
-#include "runtime/log/segment_recovery.h"
 
 namespace mpdgram::log {
 
@@ -34,6 +31,10 @@ SegmentWriter::SegmentWriter(LogConfig config)
 
 SegmentWriter::~SegmentWriter() {
   end_segment();
+  if (has_failed_ && !unfinished_segments_.empty() &&
+      unfinished_segments_.back().end == SegmentEnd::finished) {
+    unfinished_segments_.back().end = SegmentEnd::incomplete;
+  }
   finish_segments();
 }
 
@@ -50,7 +51,6 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
     if (is_intact) {
       previous_file_.reset();
     } else {
-      touch_run_marker(config_.state_directory);
       finish_segments();
     }
   }
@@ -60,12 +60,7 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
   auto result = segment_ ? Result<void>{} : lock_directory().map([this] { apply_retention(); });
   result = result.and_then([this] { return check_free_space(); }).and_then([&] {
     return segment_ ? commit_to_open_segment(time, batch)
-                    : commit_to_new_segment(time, batch).map([this] {
-                        // This segment shows a crash from now on, and the marker's time would
-                        // precede its commits.
-                        clear_run_marker_time(config_.state_directory);
-                        finish_segments();
-                      });
+                    : commit_to_new_segment(time, batch).map([this] { finish_segments(); });
   });
   has_failed_ = !result;
   if (!result && segment_) {
@@ -122,10 +117,12 @@ void SegmentWriter::update_retained_records(WallTime time, const LogBatch& batch
                 [&](const auto& entry) { return !connection_ids.contains(entry.first); });
 }
 
-Result<void> SegmentWriter::record_crash(WallTime time) {
-  return check_free_space().and_then([&] { return commit_to_new_segment(time, {}); }).map([this] {
-    segment_->end = SegmentEnd::interrupted;
-  });
+void SegmentWriter::record_previous_crash(WallTime time) {
+  if (config_.run && config_.run->take_crash()) {
+    apply_retention();
+    // After a failure, the first segment that has records states it.
+    has_failed_ = !check_free_space().and_then([&] { return commit_to_new_segment(time, {}); });
+  }
 }
 
 Duration SegmentWriter::get_min_commit_interval() const {
@@ -240,7 +237,7 @@ Result<void> SegmentWriter::commit_to_new_segment(WallTime time, const LogBatch&
   auto result =
       create_directories_durably(log_directory_)
           .and_then([&] { return update_next_segment_index(); })
-          .and_then([&] { return create_segment(temporary_path); })
+          .and_then([&] { return create_segment(time, temporary_path); })
           .and_then([&] { return write_frame(time, first_batch); })
           .and_then([&] { return rename_durably(temporary_path, segment_->file.get_path()); })
           .and_then([&] {
@@ -250,6 +247,7 @@ Result<void> SegmentWriter::commit_to_new_segment(WallTime time, const LogBatch&
           });
   if (result) {
     ++next_segment_index_;
+    latest_segment_id_ = segment_->header.segment_id;
   } else if (segment_) {
     // The file holds nothing that was confirmed, and a full disk must not fill with such files.
     ::unlink(temporary_path.c_str());
@@ -270,22 +268,26 @@ Result<void> SegmentWriter::update_next_segment_index() {
   });
 }
 
-Result<void> SegmentWriter::create_segment(const std::filesystem::path& temporary_path) {
+Result<void> SegmentWriter::create_segment(WallTime time,
+                                           const std::filesystem::path& temporary_path) {
   auto file = open_file(temporary_path, O_RDWR | O_CREAT | O_TRUNC);
   return file.and_then(read_file_identity).map([&](std::uint64_t file_identity) {
     ::flock(file->get(), LOCK_EX);  // Tells readers that the segment may still grow.
-    std::random_device random;
     const SegmentHeader header{.role = config_.role,
                                .worker_index = static_cast<std::uint16_t>(config_.worker_index),
                                .segment_index = next_segment_index_,
-                               .segment_id = std::uniform_int_distribution<std::uint64_t>{}(random),
+                               .segment_id = generate_identifier(),
                                .file_identity = file_identity};
     const std::string name =
         format_segment_name({config_.worker_index, next_segment_index_}, header.segment_id);
     segment_ = Segment{.header = header,
                        .file = {std::move(*file), log_directory_ / name},
                        .rotation_time = std::chrono::steady_clock::now() + config_.max_segment_age};
+    WriterRecord writer =
+        config_.run ? config_.run->get_writer_record() : WriterRecord{default_run_id_};
+    writer.previous_segment_id = latest_segment_id_;
     append_segment_header(unwritten_bytes_, header);
+    append_frame(unwritten_bytes_, encode_writer_record(time, writer));
   });
 }
 

@@ -33,8 +33,8 @@ class SegmentWriter {
   /// failure. The next commit repeats what retain_command_ranges and retain_sent_bounds keep of a
   /// failed one.
   [[nodiscard]] Result<void> commit_batch(WallTime time, const LogBatch& batch);
-  /// Writes an interrupted segment with one empty commit at `time`. Must be the only write.
-  [[nodiscard]] Result<void> record_crash(WallTime time);
+  /// If the previous run has crashed, one writer of this run starts a segment, which states that.
+  void record_previous_crash(WallTime time);
   /// Returns how long after the start of a commit the next one should start at the earliest.
   [[nodiscard]] Duration get_min_commit_interval() const;
 
@@ -70,7 +70,8 @@ class SegmentWriter {
   [[nodiscard]] Result<void> commit_to_open_segment(WallTime time, const LogBatch& batch);
   [[nodiscard]] Result<void> commit_to_new_segment(WallTime time, const LogBatch& batch);
   [[nodiscard]] Result<void> update_next_segment_index();
-  [[nodiscard]] Result<void> create_segment(const std::filesystem::path& temporary_path);
+  [[nodiscard]] Result<void> create_segment(WallTime time,
+                                            const std::filesystem::path& temporary_path);
   [[nodiscard]] Result<void> write_frame(WallTime time, const LogBatch& batch);
 
   LogConfig config_;
@@ -78,7 +79,9 @@ class SegmentWriter {
   /// Stores `next_segment_index_`, so that the series continues after the segments were archived.
   std::filesystem::path index_path_;
   std::uint64_t next_segment_index_ = 0;
-  bool has_failed_ = false;    ///< The latest commit.
+  std::uint64_t latest_segment_id_ = 0;
+  RunId default_run_id_{generate_identifier()};  ///< Without a LogConfig::run.
+  bool has_failed_ = false;                      ///< The latest commit.
   bool has_takeover_ = false;  ///< Whether a batch has had an operator's PendingCommands.
   FreeSpaceMonitor free_space_;
   std::optional<Retention> retention_;

@@ -12,7 +12,7 @@ constexpr std::uint64_t kMaxUnloggedCount = std::uint64_t{1} << 24U;
 /// than an outcome's timeout and a commit ago. Extends `range` to that link's pending commands.
 void add_commands_of_recent_links(const TakeoverIndex& takeover, ResolvedRange& range) {
   constexpr std::chrono::seconds kMaxRecordDelay{6};
-  for (const auto& [directory, link] : takeover.links) {
+  for (const auto& [gateway_key, link] : takeover.links) {
     const auto& [first_sequence, time] = link;
     if (first_sequence < range.first_sequence && time + kMaxRecordDelay > takeover.time) {
       range.count += range.first_sequence - first_sequence;
@@ -33,12 +33,11 @@ CommandResolver::CommandResolver(const SegmentIndex& log_index, const Coverage& 
       finding.connection.epoch = takeover.commands.epoch;
       finding.range = {.first_sequence = takeover.commands.first_sequence,
                        .count = takeover.commands.count};
-      if (coverage.outlasts_log(*takeover.connection, Role::robot)) {
-        finding.range.resolution = Resolution::received;
-      }
       if (coverage.ends_in_crash(*takeover.connection, Role::robot)) {
         add_commands_of_recent_links(takeover, finding.range);
         crashed_takeovers_.insert(finding.range.first_sequence);
+      } else if (coverage.outlasts_log(*takeover.connection, Role::robot)) {
+        finding.range.resolution = Resolution::received;
       }
       pending_sequences_ += get_interval(finding, kMaxUnloggedCount);
     }

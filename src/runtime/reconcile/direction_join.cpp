@@ -56,7 +56,6 @@ struct Evidence {
   StatementCursor forwarded;
   StatementCursor gap;
   StatementCursor covered;
-  StatementCursor unlogged;
   StatementCursor transmitted;  ///< With or without a `sent` record.
   StatementCursor after_close;
 
@@ -64,8 +63,7 @@ struct Evidence {
     return std::min({sent.advance_to(position), acknowledged.advance_to(position),
                      delivered.advance_to(position), forwarded.advance_to(position),
                      gap.advance_to(position), covered.advance_to(position),
-                     unlogged.advance_to(position), transmitted.advance_to(position),
-                     after_close.advance_to(position)});
+                     transmitted.advance_to(position), after_close.advance_to(position)});
   }
 
   [[nodiscard]] Resolution resolve_forwarded(bool is_undelivered) const {
@@ -94,8 +92,8 @@ struct Evidence {
       return Resolution::confirmed;
     }
     if (delivered.is_stated()) {
-      return sent.is_stated() || unlogged.is_stated() ? Resolution::delivered
-                                                      : Resolution::received;
+      return sent.is_stated() || transmitted.is_stated() ? Resolution::delivered
+                                                         : Resolution::received;
     }
     if (acknowledged.is_stated() && is_undelivered) {
       return Resolution::acknowledged_but_in_gap;
@@ -119,9 +117,8 @@ bool is_continuation(const ResolvedRange& range, const ResolvedRange& next) {
 
 }  // namespace
 
-DirectionJoin::DirectionJoin(SequenceInterval window, std::span<const SequenceInterval> covered,
-                             SequenceInterval unlogged_sends)
-    : window_(window), unlogged_sends_(unlogged_sends) {
+DirectionJoin::DirectionJoin(SequenceInterval window, std::span<const SequenceInterval> covered)
+    : window_(window) {
   for (const SequenceInterval& sequences : covered) {
     if (!sequences.empty()) {
       covered_.push_back({sequences});
@@ -166,7 +163,6 @@ void DirectionJoin::resolve_ranges(const RangeVisitor& visitor) const {
                     .forwarded = make_cursor(RangeKind::forwarded),
                     .gap = make_cursor(RangeKind::gap),
                     .covered = StatementCursor{covered_},
-                    .unlogged = StatementCursor{{Statement{unlogged_sends_}}},
                     .transmitted = StatementCursor{transmissions_},
                     .after_close = StatementCursor{{Statement{undelivered_}}}};
   std::vector<ResolvedRange> ranges;

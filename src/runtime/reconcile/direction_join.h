@@ -23,10 +23,8 @@ class DirectionJoin {
     LogTime log_time;  ///< Of a `sent` record.
   };
 
-  /// Whatever the receiver logged about `covered` is known to be among the inputs. The sender
-  /// may have failed to log `unlogged_sends`.
-  DirectionJoin(SequenceInterval window, std::span<const SequenceInterval> covered,
-                SequenceInterval unlogged_sends);
+  /// Whatever the receiver logged about `covered` is known to be among the inputs.
+  DirectionJoin(SequenceInterval window, std::span<const SequenceInterval> covered);
 
   /// The receiver closed the connection, and delivered nothing from `first` on.
   void set_first_undelivered(SequenceNumber first) { undelivered_ = {first, log::kSequenceLimit}; }
@@ -41,7 +39,6 @@ class DirectionJoin {
  private:
   SequenceInterval window_;
   std::vector<Statement> covered_;
-  SequenceInterval unlogged_sends_;
   std::vector<Statement> transmissions_;
   SequenceInterval undelivered_;
   std::array<std::vector<Statement>, kRangeKindCount> statements_by_kind_;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/logged_send_id.h"
 #include "runtime/log/commit_codec.h"
 #include "runtime/log/role.h"
 
@@ -110,6 +111,7 @@ struct Finding {
   PerRole<std::string> names;
   Role sender = Role::robot;
   ResolvedRange range;
+  std::optional<DaemonSendId> first_client_send;  ///< If a local client has sent the range.
 };
 
 }  // namespace mpdgram::reconcile

@@ -1,19 +1,15 @@
 #include "runtime/reconcile/input_segments.h"
 
 #include <algorithm>
-#include <charconv>
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "base/error.h"
-#include "runtime/log/counter_file.h"
 #include "runtime/log/file_search.h"
-#include "runtime/log/log_config.h"
 
 namespace mpdgram::reconcile {
 namespace {
-
-constexpr auto kAmbiguousIndex = ~std::size_t{0};
 
 log::SegmentName get_segment_name(const log::SegmentFile& file) {
   return file.header ? log::SegmentName{file.header->worker_index, file.header->segment_index}
@@ -57,85 +53,34 @@ void remove_corrupt_copies(std::vector<InputSegment>& copies, SkippedInput& skip
 }
 
 std::vector<InputSegment> merge_copies(std::vector<InputSegment> copies) {
-  // Of equal copies, one in a state directory has the files for read_series_ends beside it.
-  std::map<std::string, bool> has_series_ends;
-  std::ranges::stable_partition(copies, [&](const InputSegment& copy) {
-    const auto [entry, is_new] = has_series_ends.try_emplace(copy.file.get_directory());
-    if (is_new) {
-      entry->second = !read_series_ends(entry->first).empty();
-    }
-    return entry->second;
-  });
   // Of equally long copies, one that the writer finished tells most.
   std::ranges::stable_sort(copies, {}, [](const InputSegment& copy) {
-    return std::tuple{copy.name, ~copy.file.size, !copy.file.has_writer, !copy.file.end,
-                      copy.file.end};
+    return std::tuple{copy.name,      ~copy.file.size, !copy.file.is_live,
+                      !copy.file.end, copy.file.end,   !copy.file.is_original};
   });
-  std::vector<InputSegment> segments;
-  segments.reserve(copies.size());
-  std::map<std::uint64_t, std::size_t> indexes_by_id;
-  std::map<std::pair<log::SegmentName, std::string>, std::size_t> indexes_by_location;
-  for (const InputSegment& copy : copies) {
-    const log::SegmentName previous_name{copy.name.worker_index,
-                                         std::max<std::uint64_t>(copy.name.segment_index, 1) - 1};
-    indexes_by_location.erase(indexes_by_location.begin(),
-                              indexes_by_location.lower_bound({previous_name, ""}));
-    std::size_t index = segments.size();
-    if (copy.file.header) {
-      index = indexes_by_id.try_emplace(copy.file.header->segment_id, index).first->second;
-    }
-    if (index == segments.size()) {
-      segments.push_back(copy);
-    }
-    const std::string directory = copy.file.get_directory();
-    // After a restore, an archive has two segments with one index, and either may be the
-    // predecessor.
-    std::size_t& location =
-        indexes_by_location.try_emplace({copy.name, directory}, index).first->second;
-    location = location == index ? index : kAmbiguousIndex;
-    const auto predecessor = indexes_by_location.find(
-        {{copy.name.worker_index, copy.name.segment_index - 1}, directory});
-    if (predecessor != indexes_by_location.end() && predecessor->second < index) {
-      segments[index].predecessor = predecessor->second;
-    }
-  }
-  return segments;
+  std::set<std::uint64_t> segment_ids;
+  std::erase_if(copies, [&](const InputSegment& copy) {
+    return copy.file.header && !segment_ids.insert(copy.file.header->segment_id).second;
+  });
+  return copies;
 }
 
 }  // namespace
 
-std::filesystem::path get_log_parent(const log::SegmentFile& file) {
-  const auto directory = std::filesystem::absolute(file.path).lexically_normal().parent_path();
-  return directory.filename() == log::kLogDirectoryName ? directory.parent_path() : directory;
-}
-
-bool is_of_operator_link(const log::SegmentFile& file) {
-  return file.header && file.header->role == log::Role::robot &&
-         get_log_parent(file).filename().string().starts_with("gateway-");
-}
-
-std::vector<SeriesEnd> read_series_ends(const std::filesystem::path& directory) {
-  std::vector<SeriesEnd> ends;
-  std::error_code error;
-  const auto path =
-      std::filesystem::absolute(directory / "", error).lexically_normal().parent_path();
-  if (path.filename() != log::kLogDirectoryName) {
-    return ends;
-  }
-  for (std::filesystem::directory_iterator entry{path.parent_path(), error}, end; entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    const char* const name_end = name.data() + name.size();
-    std::size_t worker_index = 0;
-    if (name.starts_with(log::kNextSegmentPrefix) &&
-        std::from_chars(name.data() + log::kNextSegmentPrefix.size(), name_end, worker_index).ptr ==
-            name_end) {
-      const auto time = std::chrono::file_clock::to_sys(entry->last_write_time(error));
-      ends.push_back({{worker_index, log::read_counter_file(entry->path())},
-                      error ? WallTime::max() : std::chrono::ceil<WallTime::duration>(time)});
+void link_segments(std::vector<InputSegment>& segments) {
+  std::map<std::uint64_t, std::size_t> indexes_by_id;
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    const log::SegmentFile& file = segments[index].file;
+    if (const auto previous = file.writer ? indexes_by_id.find(file.writer->previous_segment_id)
+                                          : indexes_by_id.end();
+        previous != indexes_by_id.end()) {
+      segments[index].predecessor = previous->second;
+      segments[previous->second].successor = index;
+    }
+    if (file.header) {
+      indexes_by_id[file.header->segment_id] = index;
     }
   }
-  return ends;
 }
 
 Result<std::vector<InputSegment>> find_input_segments(std::span<const std::filesystem::path> paths,

@@ -28,8 +28,9 @@ struct SkippedInput {
 struct InputSegment {
   log::SegmentFile file;
   log::SegmentName name;  ///< From the header, or else from the file name.
-  /// The index in the same list of the segment that precedes this one in its directory.
+  /// The indexes in the same list of its neighbors by WriterRecord::previous_segment_id.
   std::optional<std::size_t> predecessor;
+  std::optional<std::size_t> successor;
 };
 
 /// Returns the segments that are, or are below, `paths`, sorted by name. Of several copies of one
@@ -37,18 +38,7 @@ struct InputSegment {
 [[nodiscard]] Result<std::vector<InputSegment>> find_input_segments(
     std::span<const std::filesystem::path> paths, SkippedInput& skipped);
 
-/// Returns the directory of `file`, or its parent if that is a `log` directory.
-[[nodiscard]] std::filesystem::path get_log_parent(const log::SegmentFile& file);
-/// Returns true if `file` is in an operator's state directory, which has one log per gateway.
-[[nodiscard]] bool is_of_operator_link(const log::SegmentFile& file);
-
-/// What the file `next-segment-WORKER` of a state directory shows.
-struct SeriesEnd {
-  log::SegmentName next_name;
-  WallTime time;  ///< When the worker's last segment began, or later in a copy.
-};
-
-/// Returns nothing for an archive, which is any `directory` whose name is not `log`.
-[[nodiscard]] std::vector<SeriesEnd> read_series_ends(const std::filesystem::path& directory);
+/// Sets the `predecessor` and the `successor` of each of `segments`, which are sorted by name.
+void link_segments(std::vector<InputSegment>& segments);
 
 }  // namespace mpdgram::reconcile

@@ -15,7 +15,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::string_view kCsvHeader =
     "robot,gateway,epoch,connection_id,direction,first_sequence,count,first_send_id,logged_at,"
-    "resolution\n";
+    "resolution,client,client_send_id\n";
 
 /// Rows are formatted directly, because there can be tens of millions.
 struct RowSyntax {
@@ -24,10 +24,11 @@ struct RowSyntax {
   std::string_view null_value;
 };
 
-constexpr RowSyntax kCsvSyntax{"{},{},{},{:#018x},{},{},{},{},{},{}\n", "{:%FT%TZ}", ""};
+constexpr RowSyntax kCsvSyntax{"{},{},{},{:#018x},{},{},{},{},{},{},{},{}\n", "{:%FT%TZ}", ""};
 constexpr RowSyntax kJsonSyntax{
     R"({{"robot":{},"gateway":{},"epoch":{},"connection_id":"{:#018x}","direction":"{}",)"
-    R"("first_sequence":{},"count":{},"first_send_id":{},"logged_at":{},"resolution":"{}"}})",
+    R"("first_sequence":{},"count":{},"first_send_id":{},"logged_at":{},"resolution":"{}",)"
+    R"("client":{},"client_send_id":{}}})",
     R"("{:%FT%TZ}")", "null"};
 
 /// `quote_text` makes a name a value of the format.
@@ -36,6 +37,12 @@ std::string format_row(const Finding& finding, const RowSyntax& syntax, QuoteFun
   const ResolvedRange& range = finding.range;
   std::string first_send_id{syntax.null_value};
   std::string log_time{syntax.null_value};
+  std::string client{syntax.null_value};
+  std::string client_send_id{syntax.null_value};
+  if (finding.first_client_send) {
+    client = fmt::to_string(finding.first_client_send->client);
+    client_send_id = fmt::to_string(finding.first_client_send->send_id);
+  }
   if (range.first_send_id) {
     first_send_id = fmt::to_string(*range.first_send_id);
   }
@@ -47,7 +54,8 @@ std::string format_row(const Finding& finding, const RowSyntax& syntax, QuoteFun
                      quote_text(finding.names.gateway), finding.connection.epoch,
                      static_cast<std::uint64_t>(finding.connection.connection_id),
                      finding.sender == Role::robot ? "up" : "down", range.first_sequence,
-                     range.count, first_send_id, log_time, to_string(range.resolution));
+                     range.count, first_send_id, log_time, to_string(range.resolution), client,
+                     client_send_id);
 }
 
 std::string quote_csv_text(std::string text) {
@@ -152,7 +160,9 @@ std::string format_summary(const InputSummary& input, const ResolutionCounts& co
     text += fmt::format("{:16}{}\n", group.key(), fmt::join(parts, ", "));
   }
   if (counts[static_cast<std::size_t>(Resolution::acknowledged_but_missing)] > 0) {
-    text += "If the logs were copied from running endpoints, pass --snapshot.\n";
+    text +=
+        "If a disk was rolled back or a backup was written into the existing files, pass "
+        "--snapshot.\n";
   }
   for (const auto& [path, bytes] : input.corrupt_ranges) {
     text +=

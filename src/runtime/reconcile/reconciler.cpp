@@ -28,7 +28,8 @@ void report_open_end(const SegmentIndex& log_index, const Coverage& coverage,
   finding.sender = sender;
   if (first_undelivered && *first_undelivered > end) {
     finding.range = {Resolution::indeterminate, end, *first_undelivered - end};
-    if (coverage.has_last_logged_send(key, sender)) {
+    if (const auto sends = coverage.get_logged_sends(key, sender);
+        !sends.empty() && sends.back().end == log::kSequenceLimit) {
       visitor(finding);
     }
     end = *first_undelivered;
@@ -45,19 +46,12 @@ class Pass {
     for (const Window& window : windows) {
       const Role receiver = get_peer_role(window.sender);
       DirectionJoin& join = joins_[*window.key][window.sender].emplace_back(
-          window.sequences, coverage.get_covered_sequences(*window.key, receiver),
-          coverage.get_unlogged_sends(*window.key, window.sender));
+          window.sequences, coverage.get_covered_sequences(*window.key, receiver));
       if (const auto first = log_index.connections.at(*window.key).first_undelivered[receiver]) {
         join.set_first_undelivered(*first);
       }
-      if (coverage.has_open_end(*window.key, window.sender) &&
-          coverage.has_last_logged_send(*window.key, window.sender)) {
-        join.add_transmissions(
-            {log_index.connections.at(*window.key).find_logged_end(window.sender, window.sender),
-             log::kSequenceLimit});
-      }
       for (const SequenceInterval& sequences :
-           coverage.get_transmitted_sequences(*window.key, window.sender)) {
+           coverage.get_logged_sends(*window.key, window.sender)) {
         join.add_transmissions(sequences);
       }
     }
@@ -189,7 +183,8 @@ std::uint64_t count_contradictions(const ResolutionCounts& counts) {
 ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions& options,
                                 const FindingVisitor& visitor) {
   ResolutionCounts counts{};
-  SendIdTranslator translator{log_index, visitor};
+  const Coverage coverage{log_index, options.is_snapshot};
+  SendIdTranslator translator{log_index, coverage, visitor};
   const auto count_finding = [&](const Finding& finding) {
     counts[static_cast<std::size_t>(finding.range.resolution)] += finding.range.count;
     if (finding.range.resolution != Resolution::confirmed) {
@@ -199,7 +194,6 @@ ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions&
   RelayResolver relay_resolver{log_index, count_finding};
   const FindingVisitor report_finding =
       std::bind_front(&RelayResolver::add_finding, &relay_resolver);
-  const Coverage coverage{log_index, options.is_snapshot};
   CommandResolver resolver{log_index, coverage, report_finding};
   for (const PassPlan& plan : plan_passes(log_index, options.max_interval_count)) {
     Pass pass{log_index, coverage, plan.windows};

@@ -6,7 +6,6 @@
 #include <boost/icl/interval_set.hpp>
 
 #include "base/logged_send_id.h"
-#include "runtime/log/log_config.h"
 
 namespace mpdgram::reconcile {
 namespace {
@@ -30,12 +29,9 @@ class SegmentIndexer {
 
   /// `command_ranges` are those of the previous segment, and are replaced with those of this one.
   Result<log::SegmentDamage> read_segment(std::vector<CommandRange>& command_ranges) {
+    add_writer();
     auto damage =
         log::read_segment(file_, [this](const log::Commit& commit) { add_commit(commit); });
-    if (first_time_ && file_.header->version < log::kTrailerVersion &&
-        has_reached_rotation_limit()) {
-      file_.end = log::SegmentEnd::finished;
-    }
     bool continues_previous_segment = false;
     for (const auto& [connection_id, cursor] : cursors_) {
       std::vector<Appearance>& appearances = cursor.connection->appearances[file_.header->role];
@@ -63,17 +59,21 @@ class SegmentIndexer {
     SendIdsByClient* client_send_ids = nullptr;  ///< Null until a client has sent.
   };
 
-  /// Without a trailer, only this tells a rotation from a crash.
-  [[nodiscard]] bool has_reached_rotation_limit() const {
-    constexpr std::chrono::minutes kIdleAllowance{1};
-    const log::LogConfig limits;
-    return file_.size >= limits.max_segment_size ||
-           time_ - *first_time_ + kIdleAllowance >= limits.max_segment_age;
+  void add_writer() {
+    if (!file_.writer) {
+      return;
+    }
+    for (const PublicKey& key : file_.writer->keys) {
+      log_index_.writer_keys[file_.header->role].insert(key);
+      add_key_alias(log_index_, key, file_.writer->keys.front());
+      if (file_.writer->is_operator) {
+        log_index_.operator_keys.insert(key);
+      }
+    }
   }
 
   void add_commit(const log::Commit& commit) {
     time_ = get_log_time(commit);
-    first_time_ = first_time_.value_or(time_);
     for (const auto& record : commit.batch.opened) {
       add_opened(record);
     }
@@ -94,7 +94,6 @@ class SegmentIndexer {
       if (const auto entry = cursors_.find(record.connection_id); entry != cursors_.end()) {
         entry->second.connection->first_undelivered[file_.header->role] =
             std::min<SequenceNumber>(record.first_undelivered_sequence, log::kSequenceLimit);
-        entry->second.connection->reset_reasons[file_.header->role] = record.reason;
       }
     }
   }
@@ -160,6 +159,11 @@ class SegmentIndexer {
     if (role == Role::gateway && !cursors_.empty()) {
       add_key_alias(log_index_, key.gateway_key, cursors_.begin()->second.key.gateway_key);
     }
+    // A gateway logs get_qualified_name, which has no slash for a robot.
+    if (role == Role::gateway && (record.peer_name.starts_with("operator/") ||
+                                  record.peer_name.starts_with("supervisor/"))) {
+      log_index_.operator_keys.insert(key.robot_key);
+    }
     cursors_[record.connection_id].key = key;
     cursors_[record.connection_id].connection = &connection;
     log_index_.writer_keys[role].insert(key.get_key(role));
@@ -178,7 +182,7 @@ class SegmentIndexer {
           segment_index_);
     } else if (record.kind == EventKind::commands && record.subject == log::kClosedSubject &&
                cursor != cursors_.end()) {
-      cursor->second.connection->has_repeated_close[file_.header->role] = true;
+      cursor->second.connection->has_lost_sends[file_.header->role] = true;
     } else if (decode_settled_commands(record)) {
       log_index_.command_segment_indexes.insert(segment_index_);
     } else if (const auto commands = decode_pending_commands(record)) {
@@ -200,8 +204,12 @@ class SegmentIndexer {
     if (cursor != nullptr && (is_latest || !takeover.connection)) {
       takeover.connection = cursor->key;
     }
-    auto& link = takeover.links[file_.get_directory()];
-    link = std::max(link, {commands.first_sequence, time});
+    if (!cursors_.empty()) {
+      const ConnectionKey& key = cursors_.begin()->second.key;
+      log_index_.operator_keys.insert(key.robot_key);
+      auto& link = takeover.links[key.gateway_key];
+      link = std::max(link, {commands.first_sequence, time});
+    }
   }
 
   void add_range(Cursor& cursor, const RangeRecord& record) const {
@@ -227,6 +235,10 @@ class SegmentIndexer {
 
   void add_client_send_ids(Cursor& cursor, const RangeRecord& record) const {
     const auto id = decode_logged_send_id(record.first_send_id);
+    SequenceNumber& sent_end = cursor.connection->sent_end[file_.header->role];
+    cursor.connection->has_lost_sends[file_.header->role] |=
+        record.first_sequence > sent_end || (id && id->client == DaemonSendId::kUnknownClient);
+    sent_end = std::max(sent_end, record.first_sequence + record.count);
     if (!id || id->client == DaemonSendId::kNoClient) {
       return;
     }
@@ -241,7 +253,6 @@ class SegmentIndexer {
   SegmentIndex& log_index_;
   std::size_t segment_index_;
   log::SegmentFile& file_;
-  std::optional<LogTime> first_time_;
   LogTime time_;  ///< Of the latest commit.
   std::unordered_map<ConnectionId, Cursor> cursors_;
   boost::icl::interval_set<std::uint64_t> refused_ids_;
@@ -257,33 +268,6 @@ void assign_takeovers(SegmentIndex& log_index) {
         sequence - std::prev(next)->first < kMaxCommandCount) {
       log_index.takeover_starts[index] = std::prev(next)->first;
       std::prev(next)->second.segment_indexes.push_back(index);
-    }
-  }
-}
-
-/// Each worker has its own segments, so two keys of a gateway may share only their state directory.
-/// An archive may have several gateways, whose segments can have equal names.
-void add_key_aliases_of_state_directories(SegmentIndex& log_index) {
-  std::map<std::string, std::set<PublicKey>> keys_by_directory;
-  for (const auto& [key, connection] : log_index.connections) {
-    for (const Appearance& appearance : connection.appearances.gateway) {
-      keys_by_directory[log_index.segments[appearance.segment_index].file.get_directory()].insert(
-          key.gateway_key);
-    }
-  }
-  std::erase_if(keys_by_directory, [](const auto& entry) {
-    return entry.second.size() == 1 || read_series_ends(entry.first).empty();
-  });
-  std::set<std::pair<std::string, log::SegmentName>> names;
-  for (const auto& [file, name, predecessor] : log_index.segments) {
-    if (const std::string directory = file.get_directory();
-        keys_by_directory.contains(directory) && !names.emplace(directory, name).second) {
-      keys_by_directory.erase(directory);
-    }
-  }
-  for (const auto& [directory, keys] : keys_by_directory) {
-    for (const PublicKey& key : keys) {
-      add_key_alias(log_index, key, *keys.begin());
     }
   }
 }
@@ -333,6 +317,7 @@ Result<SegmentIndex> index_logs(std::span<const std::filesystem::path> paths) {
 
 SegmentIndex index_segments(std::vector<InputSegment> segments, SkippedInput skipped) {
   SegmentIndex log_index{.segments = std::move(segments), .input = {.skipped = std::move(skipped)}};
+  link_segments(log_index.segments);
   std::vector<CommandRange> command_ranges;
   for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
     log::SegmentFile& file = log_index.segments[index].file;
@@ -349,7 +334,6 @@ SegmentIndex index_segments(std::vector<InputSegment> segments, SkippedInput ski
     }
   }
   assign_takeovers(log_index);
-  add_key_aliases_of_state_directories(log_index);
   canonicalize_leg_keys(log_index);
   log_index.input.segment_count = log_index.segments.size();
   log_index.input.connection_count = log_index.connections.size();

@@ -36,8 +36,9 @@ struct ConnectionIndex {
   PerRole<std::vector<Appearance>> appearances;  ///< In each end's log, oldest first.
   /// From each end's ConnectionClosedRecord.
   PerRole<std::optional<SequenceNumber>> first_undelivered;
-  PerRole<std::optional<ResetReason>> reset_reasons;
-  PerRole<bool> has_repeated_close{};  ///< Whether that record is from a failed commit.
+  /// Whether a failed commit or a stalled disk may have lost the client of some datagram.
+  PerRole<bool> has_lost_sends{};
+  PerRole<SequenceNumber> sent_end{};  ///< Of the `sent` records.
 
   /// Returns the sequence number after the last datagram of `sender` in the log of `writer`.
   [[nodiscard]] SequenceNumber find_logged_end(Role writer, Role sender) const;
@@ -67,8 +68,8 @@ struct TakeoverIndex {
   std::optional<ConnectionKey> connection;  ///< Of the operator, if any such record has one.
   PendingCommands commands;
   WallTime time;
-  /// By the directory of each link, the first command and the time of its own latest record.
-  std::map<std::string, std::pair<SequenceNumber, WallTime>> links;
+  /// By the gateway of each link, the first command and the time of its own latest record.
+  std::map<PublicKey, std::pair<SequenceNumber, WallTime>> links;
   std::vector<std::size_t> segment_indexes;  ///< See SegmentIndex::takeover_starts.
 };
 
@@ -103,6 +104,7 @@ struct SegmentIndex {
   std::vector<InputSegment> segments;
   std::map<ConnectionKey, ConnectionIndex> connections;
   PerRole<std::set<PublicKey>> writer_keys;  ///< The endpoints that have a log among the inputs.
+  std::set<PublicKey> operator_keys;
   std::map<SequenceNumber, TakeoverIndex> takeovers;  ///< By PendingCommands::takeover_start.
   std::set<std::size_t> command_segment_indexes;      ///< Of those with SettledCommands.
   /// Commands that were `unknown` to an application, and that its endpoint never transmitted.
@@ -113,7 +115,7 @@ struct SegmentIndex {
   std::map<LegKey, std::set<std::size_t>> relay_segment_indexes;
   /// By segment index, the takeover of which it has PendingCommands or a CommandRange.
   std::map<std::size_t, SequenceNumber> takeover_starts;
-  /// Maps a gateway's key to a lesser one, if one segment or state directory has both.
+  /// Maps a gateway's key to a lesser one, if one segment has both.
   std::map<PublicKey, PublicKey> gateway_key_aliases;
   InputSummary input;
 

@@ -9,34 +9,24 @@ using SendIdInterval = boost::icl::discrete_interval<std::uint64_t>;
 
 }  // namespace
 
-SendIdTranslator::SendIdTranslator(const SegmentIndex& log_index, FindingVisitor visitor)
+SendIdTranslator::SendIdTranslator(const SegmentIndex& log_index, const Coverage& coverage,
+                                   FindingVisitor visitor)
     : visitor_(std::move(visitor)) {
-  for (const auto& [start, takeover] : log_index.takeovers) {
-    if (takeover.connection) {
-      operator_keys_.insert(takeover.connection->robot_key);
-    }
-  }
-  decltype(ambiguous_ids_) used_ids;
   for (const auto& [direction, clients] : log_index.client_send_ids) {
-    const DirectionKey scope = get_scope(direction);
-    // Without the connection's last commit, each client may have sent more than the log has.
-    const ConnectionIndex& connection = log_index.connections.at(direction.first);
-    const bool is_closed = connection.reset_reasons[direction.second] &&
-                           !connection.has_repeated_close[direction.second];
-    for (const auto& [client, bounds] : clients) {
-      const auto ids = SendIdInterval::right_open(
-          bounds.first, is_closed ? bounds.end : DaemonSendId::kSendIdLimit);
-      ambiguous_ids_[scope] += used_ids[scope] & ids;
-      used_ids[scope] += ids;
+    // An operator's takeovers can share an epoch, and no log shows that the inputs have them all.
+    const auto& [key, sender] = direction;
+    if (coverage.is_operator(key, sender) || !coverage.has_all_clients(key, sender)) {
+      continue;
     }
+    boost::icl::interval_set<std::uint64_t> used_ids;
+    boost::icl::interval_set<std::uint64_t> ambiguous_ids;
+    for (const auto& [client, bounds] : clients) {
+      const auto ids = SendIdInterval::right_open(bounds.first, bounds.end);
+      ambiguous_ids += used_ids & ids;
+      used_ids += ids;
+    }
+    unique_ids_[direction] = used_ids - ambiguous_ids;
   }
-}
-
-DirectionKey SendIdTranslator::get_scope(const DirectionKey& direction) const {
-  const auto& [connection, sender] = direction;
-  return sender == Role::robot && operator_keys_.contains(connection.robot_key)
-             ? DirectionKey{{.robot_key = connection.robot_key}, sender}
-             : direction;
 }
 
 void SendIdTranslator::add_finding(const Finding& finding) {
@@ -47,6 +37,12 @@ void SendIdTranslator::add_finding(const Finding& finding) {
     return;
   }
   Finding part = finding;
+  part.range.first_send_id.reset();
+  if (id->client == DaemonSendId::kNoClient || id->client == DaemonSendId::kUnknownClient) {
+    merge_finding(part);
+    return;
+  }
+  flush_findings();
   std::uint64_t next_id = id->send_id;
   const auto report_until = [&](std::uint64_t end_id, bool is_unique) {
     if (end_id == next_id) {
@@ -54,26 +50,21 @@ void SendIdTranslator::add_finding(const Finding& finding) {
     }
     part.range.count = end_id - next_id;
     part.range.first_send_id = is_unique ? std::optional<SendId>{next_id} : std::nullopt;
-    if (is_unique) {
-      flush_findings();
-      visitor_(part);
-    } else {
-      merge_finding(part);
-    }
+    part.first_client_send = {id->client, next_id};
+    visitor_(part);
     part.range.first_sequence += part.range.count;
     next_id = end_id;
   };
   const auto ids = SendIdInterval::right_open(next_id, next_id + finding.range.count);
-  const auto scope = ambiguous_ids_.find(get_scope({finding.connection, finding.sender}));
-  const bool is_of_client = id->client != DaemonSendId::kNoClient && scope != ambiguous_ids_.end();
-  if (is_of_client) {
-    const auto ambiguous_parts = scope->second & ids;
-    for (const SendIdInterval& ambiguous : ambiguous_parts) {
-      report_until(boost::icl::first(ambiguous), true);
-      report_until(boost::icl::last_next(ambiguous), false);
+  if (const auto unique = unique_ids_.find({finding.connection, finding.sender});
+      unique != unique_ids_.end()) {
+    const auto unique_parts = unique->second & ids;
+    for (const SendIdInterval& unique_part : unique_parts) {
+      report_until(boost::icl::first(unique_part), false);
+      report_until(boost::icl::last_next(unique_part), true);
     }
   }
-  report_until(ids.upper(), is_of_client);
+  report_until(ids.upper(), false);
 }
 
 void SendIdTranslator::merge_finding(const Finding& finding) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include <fmt/format.h>
+
 namespace mpdgram::timeline {
 namespace {
 
@@ -27,48 +29,40 @@ Result<void> EntryCollector::read_segment(const reconcile::InputSegment& segment
   } else {
     writer_name_ = names_.gateways.at(*writer);
   }
+  const auto [worker_index, segment_index] = segment.name;
   has_unmarked_openings_ =
-      file.header->version == 1 && (segment.predecessor || segment.name.segment_index == 0);
+      file.header->version == 1 &&
+      version_1_segments_.insert({file.get_directory(), segment.name}).second &&
+      (segment_index == 0 ||
+       version_1_segments_.contains({file.get_directory(), {worker_index, segment_index - 1}}));
   connections_.clear();
   open_connection_ids_.clear();
+  const std::uint64_t segment_id = file.header->segment_id;
+  if (crashes_.restart_segment_ids.contains(segment_id) && file.start_time) {
+    add_entry({}, {.time = *file.start_time, .kind = "crash", .detail = "before_restart"});
+  }
   std::optional<WallTime> last_time;
   const auto damage = log::read_segment(file, [&](const log::Commit& commit) {
     last_time = commit.time;
     add_commit(commit);
   });
-  if (last_time && file.end == log::SegmentEnd::interrupted) {
-    if (query_.has_all_robots && role_ == log::Role::gateway) {
-      add_gateway_crash({file.start_time.value_or(*last_time), *last_time});
-    } else {
-      add_entry(open_connection_ids_.empty() ? ConnectionId{} : open_connection_ids_.back(),
-                {.time = *last_time, .kind = "crash"});
-    }
+  // A gateway's crash is either an event of its own, or one of the selected robot's connection.
+  const bool is_gateway = role_ == log::Role::gateway;
+  const bool is_of_connection = is_gateway && !query_.has_all_robots;
+  if (last_time && (is_of_connection ? crashes_.open_segment_ids : crashes_.last_segment_ids)
+                       .contains(segment_id)) {
+    const bool is_of_gateway = is_gateway && !is_of_connection;
+    add_entry(
+        is_of_gateway || open_connection_ids_.empty() ? ConnectionId{}
+                                                      : open_connection_ids_.back(),
+        {.time = *last_time,
+         .kind = "crash",
+         .subject = is_of_gateway && !file.writer ? fmt::format("worker-{}", worker_index) : ""});
   }
   return damage.map([](const log::SegmentDamage& /*reported_by_log_index*/) {});
 }
 
-void EntryCollector::add_gateway_crash(Interval segment) {
-  // Each worker has its own segment, and those of one process overlap.
-  std::vector<Interval>& crashes = gateway_crashes_[writer_name_];
-  const auto crash = std::ranges::find_if(crashes, [&](const Interval& other) {
-    return other.start_time <= segment.end_time && segment.start_time <= other.end_time;
-  });
-  if (crash == crashes.end()) {
-    crashes.push_back(segment);
-  } else {
-    *crash = {std::min(crash->start_time, segment.start_time),
-              std::max(crash->end_time, segment.end_time)};
-  }
-}
-
 std::vector<Entry> EntryCollector::take_entries() {
-  role_ = log::Role::gateway;
-  for (const auto& [gateway, crashes] : std::exchange(gateway_crashes_, {})) {
-    writer_name_ = gateway;
-    for (const Interval& crash : crashes) {
-      add_entry({}, {.time = crash.end_time, .kind = "crash"});
-    }
-  }
   std::ranges::stable_sort(entries_, {}, &Entry::time);
   runs_.clear();
   return std::exchange(entries_, {});

@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "runtime/timeline/crash_index.h"
 #include "runtime/timeline/name_table.h"
 #include "runtime/timeline/timeline.h"
 
@@ -13,8 +14,9 @@ namespace mpdgram::timeline {
 class EntryCollector {
  public:
   /// The arguments must outlive the object.
-  EntryCollector(const NameTable& names, const std::set<PublicKey>& robot_keys, const Query& query)
-      : names_(names), robot_keys_(robot_keys), query_(query) {}
+  EntryCollector(const NameTable& names, const CrashIndex& crashes,
+                 const std::set<PublicKey>& robot_keys, const Query& query)
+      : names_(names), crashes_(crashes), robot_keys_(robot_keys), query_(query) {}
 
   /// The segments of one writer must be read in order.
   [[nodiscard]] Result<void> read_segment(const reconcile::InputSegment& segment);
@@ -22,13 +24,6 @@ class EntryCollector {
   [[nodiscard]] std::vector<Entry> take_entries();
 
  private:
-  struct Interval {
-    WallTime start_time;
-    WallTime end_time;
-  };
-
-  /// `segment` is the time that an interrupted segment of the current gateway covers.
-  void add_gateway_crash(Interval segment);
   void add_commit(const log::Commit& commit);
   void add_opened(WallTime time, const ConnectionOpenedRecord& record);
   /// Returns true if the query selects by a name, and `name` is another.
@@ -37,14 +32,16 @@ class EntryCollector {
   void add_entry(ConnectionId connection_id, Entry entry);
 
   const NameTable& names_;
+  const CrashIndex& crashes_;
   const std::set<PublicKey>& robot_keys_;
   const Query& query_;
   std::vector<Entry> entries_;
-  std::map<std::string, std::vector<Interval>> gateway_crashes_;  ///< Only for all robots.
   /// The index of the latest entry of each source, robot, connection, kind and subject.
   std::map<std::tuple<log::Role, std::string, ConnectionId, std::string_view, std::string>,
            std::size_t>
       runs_;
+  /// The directories and names of the segments of version 1 that were read.
+  std::set<std::pair<std::string, log::SegmentName>> version_1_segments_;
   std::map<PublicKey, Epoch> latest_epochs_;  ///< In each robot's own log.
   std::set<std::pair<log::Role, ConnectionId>> listed_connections_;
   std::set<std::pair<log::Role, ConnectionId>> listed_resets_;

@@ -4,11 +4,13 @@
 
 #include <fmt/format.h>
 
+#include "runtime/log/log_config.h"
+
 namespace mpdgram::timeline {
 namespace {
 
 using std::filesystem::path;
-using KeysByDirectory = std::map<path, PublicKey>;
+using KeysByDirectory = std::map<path, std::set<PublicKey>>;
 
 /// Returns the shortest suffix of the state directory's path that no other gateway's path has.
 std::string get_distinct_name(const path& state_directory, const KeysByDirectory& gateway_keys) {
@@ -22,49 +24,23 @@ std::string get_distinct_name(const path& state_directory, const KeysByDirectory
   return suffix.substr(1);
 }
 
-/// An archive may have the segments of several endpoints, so the directory is the last resort.
-void add_writers_without_connection(const reconcile::SegmentIndex& log_index,
-                                    const reconcile::PerRole<KeysByDirectory>& keys_by_directory,
-                                    NameTable& names) {
-  for (const auto& [file, name, predecessor] : log_index.segments) {
-    if (!file.header || names.writer_keys.contains(file.header->segment_id)) {
-      continue;
-    }
-    const KeysByDirectory& keys = keys_by_directory[file.header->role];
-    const log::SegmentFile* const previous =
-        predecessor ? &log_index.segments[*predecessor].file : nullptr;
-    const bool has_same_role =
-        previous != nullptr && previous->header && previous->header->role == file.header->role;
-    if (const auto key = has_same_role ? names.find_writer(*previous) : std::nullopt) {
-      names.writer_keys[file.header->segment_id] = *key;
-    } else if (const auto entry = keys.find(get_state_directory(file)); entry != keys.end()) {
-      names.writer_keys[file.header->segment_id] = entry->second;
+/// Returns the key that each segment states, or that the connections of an old one have.
+std::map<std::uint64_t, PublicKey> find_writer_keys(const reconcile::SegmentIndex& log_index) {
+  std::map<std::uint64_t, PublicKey> keys;
+  for (const reconcile::InputSegment& segment : log_index.segments) {
+    if (segment.file.writer && !segment.file.writer->keys.empty()) {
+      keys[segment.file.header->segment_id] = segment.file.writer->keys.front();
     }
   }
-}
-
-/// The keys of each gateway, by its canonical key.
-using KeyGroups = std::map<PublicKey, std::set<PublicKey>>;
-
-KeyGroups group_gateway_keys(const reconcile::SegmentIndex& log_index) {
-  KeyGroups groups;
   for (const auto& [key, connection] : log_index.connections) {
-    groups[log_index.get_canonical_key(key.gateway_key)].insert(key.gateway_key);
-  }
-  return groups;
-}
-
-/// Gives each key without a name the name of another key of its group.
-void share_gateway_names(const KeyGroups& groups, NameTable& names) {
-  const auto has_name = [&](const PublicKey& key) { return !names.gateways.at(key).empty(); };
-  for (const auto& [group_key, keys] : groups) {
-    const auto named_key = std::ranges::find_if(keys, has_name);
-    for (const PublicKey& key : keys) {
-      if (named_key != keys.end() && !has_name(key)) {
-        names.gateways.at(key) = names.gateways.at(*named_key);
+    for (const log::Role role : reconcile::kRoles) {
+      for (const reconcile::Appearance& appearance : connection.appearances[role]) {
+        keys.emplace(log_index.segments[appearance.segment_index].file.header->segment_id,
+                     key.get_key(role));
       }
     }
   }
+  return keys;
 }
 
 }  // namespace
@@ -84,38 +60,48 @@ std::string NameTable::get_robot_name(const PublicKey& key, Epoch epoch) const {
 }
 
 path get_state_directory(const log::SegmentFile& file) {
-  const path directory = reconcile::get_log_parent(file);
-  return reconcile::is_of_operator_link(file) ? directory.parent_path() : directory;
+  path directory = std::filesystem::absolute(file.path).lexically_normal().parent_path();
+  directory = directory.filename() == log::kLogDirectoryName ? directory.parent_path() : directory;
+  const bool is_of_link = file.header && file.header->role == log::Role::robot &&
+                          directory.filename().string().starts_with("gateway-");
+  return is_of_link ? directory.parent_path() : directory;
 }
 
 NameTable build_name_table(const reconcile::SegmentIndex& log_index) {
-  NameTable names;
-  reconcile::PerRole<KeysByDirectory> keys_by_directory;
-  const auto set_default = [](std::string& name, const std::string& candidate) {
-    name = name.empty() ? candidate : name;
-  };
+  NameTable names{.writer_keys = find_writer_keys(log_index)};
+  std::map<PublicKey, std::string> names_by_canonical_key;
   for (const auto& [key, connection] : log_index.connections) {
     if (!connection.names.robot.empty()) {
       names.robots[key.robot_key][key.epoch] = connection.names.robot;
     }
-    set_default(names.gateways[key.gateway_key], connection.names.gateway);
-    for (const log::Role role : reconcile::kRoles) {
-      for (const reconcile::Appearance& appearance : connection.appearances[role]) {
-        const log::SegmentFile& file = log_index.segments[appearance.segment_index].file;
-        names.writer_keys[file.header->segment_id] = key.get_key(role);
-        keys_by_directory[role][get_state_directory(file)] = key.get_key(role);
-      }
+    if (!connection.names.gateway.empty()) {
+      names.gateways.emplace(key.gateway_key, connection.names.gateway);
+      names_by_canonical_key.emplace(log_index.get_canonical_key(key.gateway_key),
+                                     connection.names.gateway);
     }
   }
-  add_writers_without_connection(log_index, keys_by_directory, names);
-  const KeyGroups key_groups = group_gateway_keys(log_index);
-  share_gateway_names(key_groups, names);
-  for (const auto& [directory, key] : keys_by_directory.gateway) {
-    set_default(names.gateways.at(key), get_distinct_name(directory, keys_by_directory.gateway));
+  KeysByDirectory keys_by_directory;
+  for (const reconcile::InputSegment& segment : log_index.segments) {
+    if (const auto key = names.find_writer(segment.file);
+        key && segment.file.header->role == log::Role::gateway) {
+      keys_by_directory[get_state_directory(segment.file)].insert(
+          log_index.get_canonical_key(*key));
+    }
   }
-  share_gateway_names(key_groups, names);
-  for (auto& [key, name] : names.gateways) {
-    set_default(name, to_string(key));
+  for (const auto& [directory, keys] : keys_by_directory) {
+    if (keys.size() == 1) {
+      names_by_canonical_key.emplace(*keys.begin(),
+                                     get_distinct_name(directory, keys_by_directory));
+    }
+  }
+  const auto add_gateway = [&](const PublicKey& key) {
+    const auto name =
+        names_by_canonical_key.try_emplace(log_index.get_canonical_key(key), to_string(key)).first;
+    names.gateways.emplace(key, name->second);
+  };
+  std::ranges::for_each(log_index.writer_keys.gateway, add_gateway);
+  for (const auto& [key, connection] : log_index.connections) {
+    add_gateway(key.gateway_key);
   }
   return names;
 }

@@ -11,16 +11,17 @@ struct NameTable {
   /// Returns the name of `key` in a gateway's log at `epoch`, or else the nearest earlier or later
   /// one, or else the public key.
   [[nodiscard]] std::string get_robot_name(const PublicKey& key, Epoch epoch) const;
-  /// Returns the key of the endpoint that wrote `file`, if that has had a connection.
+  /// Returns the key of the endpoint that wrote `file`, if the segment has it.
   [[nodiscard]] std::optional<PublicKey> find_writer(const log::SegmentFile& file) const;
 
   std::map<PublicKey, std::map<Epoch, std::string>> robots;
-  /// The address in a robot's log, or else the name of the gateway's state directory.
+  /// The address in a robot's log, or else the name of a directory that has no other gateway's
+  /// segments, or else the public key.
   std::map<PublicKey, std::string> gateways;
   std::map<std::uint64_t, PublicKey> writer_keys;  ///< By segment ID.
 };
 
-/// Returns the directory that holds all logs of the endpoint that wrote `file`.
+/// Returns the directory of `file`, without `log` and an operator's `gateway-N`. Only a label.
 [[nodiscard]] std::filesystem::path get_state_directory(const log::SegmentFile& file);
 
 [[nodiscard]] NameTable build_name_table(const reconcile::SegmentIndex& log_index);

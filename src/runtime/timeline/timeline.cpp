@@ -35,12 +35,9 @@ bool may_overlap_range(const log::SegmentFile& file, const Query& query) {
 std::vector<InputSegment> select_segments(const std::vector<InputSegment>& segments,
                                           const Query& query) {
   std::vector<InputSegment> selected;
-  std::vector<std::optional<std::size_t>> selected_indexes;
-  for (const auto& [file, name, predecessor] : segments) {
-    selected_indexes.emplace_back();
-    if (may_overlap_range(file, query)) {
-      selected_indexes.back() = selected.size();
-      selected.push_back({file, name, predecessor ? selected_indexes[*predecessor] : std::nullopt});
+  for (const InputSegment& segment : segments) {
+    if (may_overlap_range(segment.file, query)) {
+      selected.push_back({segment.file, segment.name});
     }
   }
   return selected;
@@ -55,7 +52,7 @@ bool has_role(const InputSegment& segment, log::Role role) {
   return segment.file.header && segment.file.header->role == role;
 }
 
-/// Returns true if a robot of `log_index` or of `query` lacks a key or a name that another of
+/// Returns true if a robot of `log_index` or of `query` lacks a name that another of
 /// `all_segments` may have. That is so for a robot without a connection in the time range.
 bool lacks_names(const SegmentIndex& log_index, const NameTable& names,
                  const std::vector<InputSegment>& all_segments, const Query& query) {
@@ -69,12 +66,12 @@ bool lacks_names(const SegmentIndex& log_index, const NameTable& names,
   });
   return std::ranges::any_of(log_index.segments, [&](const InputSegment& segment) {
     const auto writer = names.find_writer(segment.file);
-    return has_role(segment, log::Role::robot) &&
-           (!writer || (has_gateway_log && !names.robots.contains(*writer)));
+    return has_role(segment, log::Role::robot) && writer && has_gateway_log &&
+           !names.robots.contains(*writer);
   });
 }
 
-/// Returns the keys of the robots that `query` selects. A robot that had no connection has none.
+/// Returns the keys of the robots that `query` selects.
 Result<std::set<PublicKey>> select_robots(const SegmentIndex& log_index, const NameTable& names,
                                           const Query& query) {
   const std::string& robot = query.robot;
@@ -86,6 +83,11 @@ Result<std::set<PublicKey>> select_robots(const SegmentIndex& log_index, const N
                               : is_selected(key, connection, robot);
     if (is_match || query.has_all_robots) {
       keys.insert(key.robot_key);
+    }
+  }
+  for (const PublicKey& key : keys_with_log) {
+    if (robot.empty() || robot == to_string(key)) {
+      keys.insert(key);
     }
   }
   if (robot.empty() && !query.has_all_robots && keys.size() > 1) {
@@ -102,63 +104,54 @@ Result<std::set<PublicKey>> select_robots(const SegmentIndex& log_index, const N
   return keys;
 }
 
-/// Returns the segments with connections of `robot_keys`, and the robot's segments without any.
+std::size_t count_robot_directories(const SegmentIndex& log_index) {
+  std::set<std::filesystem::path> directories;
+  for (const InputSegment& segment : log_index.segments) {
+    if (has_role(segment, log::Role::robot)) {
+      directories.insert(get_state_directory(segment.file));
+    }
+  }
+  return directories.size();
+}
+
+/// Returns the segments that may have events of `robot_keys`.
 std::set<std::size_t> find_robot_segments(const SegmentIndex& log_index,
                                           const std::set<PublicKey>& robot_keys, const Query& query,
                                           const NameTable& names,
                                           reconcile::SkippedInput& skipped) {
   std::set<std::size_t> indexes;
-  std::set<std::size_t> other_indexes;
-  std::set<std::filesystem::path> directories;
   for (const auto& [key, connection] : log_index.connections) {
-    for (const log::Role role : reconcile::kRoles) {
-      for (const reconcile::Appearance& appearance : connection.appearances[role]) {
-        (robot_keys.contains(key.robot_key) ? indexes : other_indexes)
-            .insert(appearance.segment_index);
+    for (const reconcile::Appearance& appearance : connection.appearances.gateway) {
+      if (robot_keys.contains(key.robot_key)) {
+        indexes.insert(appearance.segment_index);
       }
     }
   }
-  for (const std::size_t index : indexes) {
-    directories.insert(get_state_directory(log_index.segments[index].file));
-  }
+  const bool is_only_robot = query.robot.empty() && count_robot_directories(log_index) == 1;
   for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
-    if (!has_role(log_index.segments[index], log::Role::robot) || other_indexes.contains(index)) {
+    const InputSegment& segment = log_index.segments[index];
+    if (!(query.has_all_robots ? segment.file.header.has_value()
+                               : has_role(segment, log::Role::robot))) {
       continue;
     }
-    const auto directory = get_state_directory(log_index.segments[index].file);
-    if (query.has_all_robots || robot_keys.empty() || directories.contains(directory)) {
+    const auto writer = names.find_writer(segment.file);
+    if (query.has_all_robots || (writer ? robot_keys.contains(*writer) : is_only_robot)) {
       indexes.insert(index);
-    } else if (query.robot.empty() && !names.find_writer(log_index.segments[index].file)) {
+    } else if (!writer) {
       skipped.add_segment_error(
-          {fmt::format("{} has no connection, so its robot is unknown; use --all-robots",
-                       directory.string()),
+          {fmt::format("{} has segments that do not state their robot; use --all-robots",
+                       get_state_directory(segment.file).string()),
            ErrorCode::not_found});
     }
   }
   return indexes;
 }
 
-/// A rotated segment gets its trailer after its successor, so one crash can interrupt both. The
-/// writer has outlived a segment if one of its connections continues in a later one.
-void finish_rotated_segments(SegmentIndex& log_index) {
-  for (const auto& [key, connection] : log_index.connections) {
-    for (const log::Role role : reconcile::kRoles) {
-      const auto& appearances = connection.appearances[role];
-      for (std::size_t index = 1; index < appearances.size(); ++index) {
-        if (appearances[index].is_repeated) {
-          log_index.segments[appearances[index - 1].segment_index].file.end =
-              log::SegmentEnd::finished;
-        }
-      }
-    }
-  }
-}
-
 }  // namespace
 
 Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths, const Query& query) {
   reconcile::SkippedInput skipped;
-  const auto segments = reconcile::find_input_segments(paths, skipped);
+  auto segments = reconcile::find_input_segments(paths, skipped);
   if (!segments) {
     return tl::unexpected{segments.error()};
   }
@@ -173,16 +166,12 @@ Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths, con
   if (!robot_keys) {
     return tl::unexpected{robot_keys.error()};
   }
-  finish_rotated_segments(log_index);
+  reconcile::link_segments(*segments);
+  const CrashIndex crashes = index_crashes(*segments);
   Timeline timeline{.has_all_robots = query.has_all_robots, .input = log_index.input};
-  EntryCollector collector{names, *robot_keys, query};
-  auto indexes = find_robot_segments(log_index, *robot_keys, query, names, timeline.input.skipped);
-  for (std::size_t index = 0; index < log_index.segments.size() && query.has_all_robots; ++index) {
-    if (log_index.segments[index].file.end == log::SegmentEnd::interrupted) {
-      indexes.insert(index);  // A gateway may have crashed without a connection.
-    }
-  }
-  for (const std::size_t index : indexes) {
+  EntryCollector collector{names, crashes, *robot_keys, query};
+  for (const std::size_t index :
+       find_robot_segments(log_index, *robot_keys, query, names, timeline.input.skipped)) {
     if (const auto result = collector.read_segment(log_index.segments[index]); !result) {
       timeline.input.skipped.add_segment_error(result.error());
     }
