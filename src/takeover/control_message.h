@@ -155,6 +155,11 @@ struct LeaseRequest {
       wire::Field<15, &LeaseRequest::state>, wire::Field<16, &LeaseRequest::capabilities>>;
 };
 
+enum class LeaseEndReason : std::uint8_t { unknown, released, expired, preempted };
+constexpr wire::EnumRange<LeaseEndReason> get_enum_range(LeaseEndReason /*value*/) {
+  return {.last = LeaseEndReason::preempted, .fallback = LeaseEndReason::unknown};
+}
+
 /// A robot's answer to every LeaseRequest. It also starts each connection of a leased robot.
 /// It describes the latest grant, even if that has ended.
 struct LeaseStatus {
@@ -185,6 +190,9 @@ struct LeaseStatus {
   /// for a long batch of commands.
   bool awaits_readiness = false;
   wire::Capabilities capabilities = wire::get_own_capabilities();  ///< The robot's.
+  /// How many times the lease has ended in this instance. Its holder may renew it after an expiry.
+  std::uint32_t end_count = 0;
+  LeaseEndReason end_reason = LeaseEndReason::unknown;  ///< Of the latest of those.
   wire::UnknownFields unknown_fields;
 
   [[nodiscard]] bool is_valid() const {
@@ -199,7 +207,8 @@ struct LeaseStatus {
       wire::Field<9, &LeaseStatus::uplink_lifetime>, wire::Field<10, &LeaseStatus::operator_name>,
       wire::Field<11, &LeaseStatus::exempt_channels>, wire::Field<12, &LeaseStatus::request_age>,
       wire::Field<13, &LeaseStatus::reader_version>,
-      wire::Field<14, &LeaseStatus::awaits_readiness>, wire::Field<15, &LeaseStatus::capabilities>>;
+      wire::Field<14, &LeaseStatus::awaits_readiness>, wire::Field<15, &LeaseStatus::capabilities>,
+      wire::Field<16, &LeaseStatus::end_count>, wire::Field<17, &LeaseStatus::end_reason>>;
 };
 
 /// Rounded down, and limited to its maximum.

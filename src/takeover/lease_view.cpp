@@ -1,34 +1,18 @@
 #include "takeover/lease_view.h"
 
+#include <array>
 #include <utility>
 
 namespace mpdgram::takeover {
-namespace {
-
-/// A status's send time is a lower bound, and its remaining time is rounded up, so the status that
-/// follows an expiry can seem to precede it. A holder that renews has most of its lease left.
-constexpr Duration kExpiryTolerance = std::chrono::milliseconds{150};
-
-}  // namespace
 
 bool LeaseView::apply_status(TimePoint send_time, const LeaseStatus& status) {
-  const std::string_view holder_name = status.is_held() ? status.operator_name : "";
-  const SessionId session = status.is_held() ? status.session : SessionId{};
-  const bool is_supervisor = status.is_held() && status.is_supervisor;
+  log_status(status);
   const bool has_changed = is_change(status);
-  if (has_changed && has_expired(send_time, status)) {
-    log_expiry(holder_name_, is_supervisor_);
-  } else if (has_changed && is_supervisor) {
-    log_holder("preempted", "lost the lease to a supervisor");
-  } else if (has_changed) {
-    log_holder("released", "released the lease");
-  }
-  holder_name_ = holder_name;
-  session_ = session;
-  is_supervisor_ = is_supervisor;
+  holder_name_ = status.is_held() ? status.operator_name : "";
+  session_ = status.is_held() ? status.session : SessionId{};
+  is_supervisor_ = status.is_held() && status.is_supervisor;
   expiry_ = send_time + status.remaining_time;
   if (has_changed) {
-    log_holder("acquired", "acquired the lease");
     handle_change_({holder_name_});
   }
   return has_changed;
@@ -38,34 +22,65 @@ bool LeaseView::expire_lease(TimePoint now, bool is_robot_reachable) {
   if (now < expiry_ || holder_name_.empty()) {
     return false;
   }
-  if (is_robot_reachable) {
-    return apply_status(now, {});
+  if (!is_robot_reachable) {
+    host_.log_message(LogLevel::info, "{}: is silent, so the lease of {} no longer applies here",
+                      robot_name_, holder_name_);
   }
-  host_.log_message(LogLevel::info, "{}: is silent, so the lease of {} no longer applies here",
-                    robot_name_, holder_name_);
-  forget_lease();
+  clear_holder();
   return true;
 }
 
 void LeaseView::forget_lease() {
+  logged_holder_.reset();
+  clear_holder();
+}
+
+void LeaseView::clear_holder() {
+  session_ = {};
+  is_supervisor_ = false;
   if (!std::exchange(holder_name_, {}).empty()) {
-    apply_status(expiry_, {});
+    handle_change_({});
   }
 }
 
-void LeaseView::log_expiry(const std::string& holder_name, bool is_supervisor) const {
-  log_change(holder_name, is_supervisor, "expired", "lost the lease, which expired");
+void LeaseView::log_status(const LeaseStatus& status) {
+  if (logged_holder_) {
+    const LoggedHolder& holder = *logged_holder_;
+    const bool is_same_instance = status.identity.instance == holder.instance;
+    const bool is_same_holder =
+        status.operator_name == holder.name && status.session == holder.session;
+    // A status can be overtaken, and one that is not held here may still be held at the robot.
+    if (is_same_instance && (status.end_count < holder.end_count ||
+                             (status.end_count == holder.end_count && is_same_holder))) {
+      return;
+    }
+    if (is_same_instance || !is_same_holder || !status.is_held()) {
+      const bool is_next_end = is_same_instance && status.end_count == holder.end_count + 1;
+      log_end(holder.name, holder.is_supervisor,
+              is_next_end ? status.end_reason : LeaseEndReason::unknown);
+      logged_holder_.reset();
+    }
+  }
+  if (!status.is_held()) {
+    return;
+  }
+  const std::string name{status.operator_name};
+  if (!logged_holder_) {
+    log_change(name, status.is_supervisor, "acquired", "acquired the lease");
+  }
+  logged_holder_ = {name, status.session, status.is_supervisor, status.identity.instance,
+                    status.end_count};
 }
 
-bool LeaseView::has_expired(TimePoint send_time, const LeaseStatus& status) const {
-  if (send_time >= expiry_) {
-    return true;
-  }
-  if (!status.is_held() && session_ != SessionId{}) {
-    return status.session == session_;  // A release clears the session.
-  }
-  const bool is_preempted = status.is_held() && status.is_supervisor;
-  return !is_preempted && send_time + kExpiryTolerance >= expiry_;
+void LeaseView::log_end(const std::string& holder_name, bool is_supervisor,
+                        LeaseEndReason reason) const {
+  static constexpr std::array<std::pair<const char*, const char*>, 4> kTexts{
+      {{"ended", "no longer holds the lease"},
+       {"released", "released the lease"},
+       {"expired", "lost the lease, which expired"},
+       {"preempted", "lost the lease to a supervisor"}}};
+  const auto [detail, action] = kTexts.at(static_cast<std::size_t>(reason));
+  log_change(holder_name, is_supervisor, detail, action);
 }
 
 void LeaseView::log_change(const std::string& holder_name, bool is_supervisor, std::string detail,

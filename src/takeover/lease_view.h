@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/log_record.h"
@@ -12,8 +13,8 @@ using LeaseHandler = std::function<void(const LeaseChange&)>;
 /// Stores a record in an endpoint's log.
 using RecordHandler = std::function<void(const EventRecord&)>;
 
-/// Follows the holder of one robot's lease through the robot's statuses. It logs each change, and
-/// passes it to a handler.
+/// Follows the holder of one robot's lease through the robot's statuses. It passes each change to a
+/// handler, and logs only what the robot states.
 class LeaseView {
  public:
   LeaseView(
@@ -27,13 +28,13 @@ class LeaseView {
   /// Applies `status`, which the robot sent at or after `send_time`. Returns true if the lease has
   /// ended or has passed to another session.
   bool apply_status(TimePoint send_time, const LeaseStatus& status);
-  /// Returns true if this call ends the view. The lease of a robot that is not reachable may
-  /// continue at another gateway, so its expiry is not logged.
+  /// Returns true if this call ends the view. The robot may have seen a later renewal, so the end
+  /// is logged only with its next status.
   bool expire_lease(TimePoint now, bool is_robot_reachable = true);
   /// Ends the view of a lease that may continue elsewhere.
   void forget_lease();
-  /// Logs the expiry of a lease, which need not be the one in view.
-  void log_expiry(const std::string& holder_name, bool is_supervisor) const;
+  /// Logs the end of a lease, which need not be the one in view.
+  void log_end(const std::string& holder_name, bool is_supervisor, LeaseEndReason reason) const;
 
   /// Returns what apply_status would.
   [[nodiscard]] bool is_change(const LeaseStatus& status) const {
@@ -46,17 +47,25 @@ class LeaseView {
   [[nodiscard]] bool is_held_by(SessionId session) const {
     return !holder_name_.empty() && session == session_;
   }
+  /// Returns true until the robot states the end of the latest lease, or forget_lease is called.
+  [[nodiscard]] bool awaits_end() const { return logged_holder_.has_value(); }
   [[nodiscard]] bool is_held_by_supervisor() const { return is_supervisor_; }
 
  private:
-  /// Returns true if the lease that `status` ends has run out.
-  [[nodiscard]] bool has_expired(TimePoint send_time, const LeaseStatus& status) const;
+  /// A holder whose acquisition is logged, and whose end is not.
+  struct LoggedHolder {
+    std::string name;
+    SessionId session{};
+    bool is_supervisor = false;
+    InstanceId instance{};
+    std::uint32_t end_count = 0;  ///< Of `instance`, while it held the lease.
+  };
+
+  void clear_holder();
+  void log_status(const LeaseStatus& status);
   /// `detail` is for the stored record, and `action` for the message.
   void log_change(const std::string& holder_name, bool is_supervisor, std::string detail,
                   std::string_view action) const;
-  void log_holder(std::string detail, std::string_view action) const {
-    log_change(holder_name_, is_supervisor_, std::move(detail), action);
-  }
 
   Host& host_;
   std::string robot_name_;
@@ -66,6 +75,7 @@ class LeaseView {
   SessionId session_{};
   bool is_supervisor_ = false;
   TimePoint expiry_;
+  std::optional<LoggedHolder> logged_holder_;
 };
 
 }  // namespace mpdgram::takeover

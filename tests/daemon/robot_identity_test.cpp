@@ -1,5 +1,9 @@
 #include "daemon/takeover/robot_identity.h"
 
+#include <fstream>
+
+#include <boost/algorithm/hex.hpp>
+
 #include "base/peer_name.h"
 #include "daemon/support.h"
 #include "daemon/takeover/grant_memory.h"
@@ -32,6 +36,20 @@ TEST_F(RobotIdentityTest, GrantMemoryKeepsLatestGrantOfItsInstallation) {
   EXPECT_EQ(GrantMemory{takeover::InstallationId{1}}.load_grant(), std::nullopt);
   GrantMemory{installation}.store_grant(std::nullopt);
   EXPECT_EQ(GrantMemory{installation}.load_grant(), std::nullopt);
+}
+
+TEST_F(RobotIdentityTest, GrantMemoryReadsRecordOfRelease040) {
+  const auto installation = make_robot_identity(get_directory()).value().installation;
+  // The session, the name, the role and the expiry, as that release's robot has written them.
+  const std::string record =
+      boost::algorithm::unhex(std::string{"b706398c1506cf8b00000005616c6963650000000216c0f7c780"});
+  std::ofstream{
+      fmt::format("/dev/shm/mpdgram-lease-{:016x}", static_cast<std::uint64_t>(installation))}
+      << record;
+  EXPECT_EQ(GrantMemory{installation}.load_grant(),
+            (takeover::StoredGrant{takeover::SessionId{0xB706'398C'1506'CF8B}, "alice", false,
+                                   TimePoint{std::chrono::milliseconds{2'296'750}}}));
+  GrantMemory{installation}.store_grant(std::nullopt);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ namespace {
 class CommandGapTest : public testing::Test {
  protected:
   static constexpr SessionId kHolderSession{7};
+  static constexpr InstanceId kInstance{5};
   /// It counts the round trips of both legs, so it exceeds the true age.
   static constexpr Duration kAgeBound = 100ms;
 
@@ -39,7 +40,8 @@ class CommandGapTest : public testing::Test {
   SequenceNumber next_sequence = 0;
   OfflineRobot robot{now};
   FakeHost host;
-  LeaseServer server{{.previous_grant = StoredGrant{kHolderSession, "alice", false, now + 3s},
+  LeaseServer server{{.identity = {kInstance},
+                      .previous_grant = StoredGrant{kHolderSession, "alice", false, now + 3s},
                       .store_grant = [](const auto& /*grant*/) {}},
                      robot.get_endpoint(),
                      host};
@@ -48,9 +50,11 @@ class CommandGapTest : public testing::Test {
 };
 
 TEST_F(CommandGapTest, LogsNoGapForCommandsThatPreviousProcessMayHaveGot) {
-  // The first request may have been sent before this process started.
+  // The first request has passed for newer than this process, but names the previous one.
+  now += 2 * kAgeBound;
   for (const std::uint64_t command_count : {10U, 20U, 30U}) {
     LeaseRequest request{.session = kHolderSession, .action = LeaseAction::renew, .name = "alice"};
+    request.instance = command_count == 10 ? InstanceId{4} : kInstance;
     request.command_count = request.state.expired_command_count = command_count;
     receive_message(encode_control_message(request));
     now += kAgeBound;

@@ -47,9 +47,11 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
                    4ms,
                    5,
                    true,
-                   6},
+                   6,
+                   3,
+                   LeaseEndReason::expired},
        "02 0504 0405 0804 0801 0c02 1003 1407 188202 1c01 2006 2403 29016f 2d0109 3004 3405 3801 "
-       "3d0106"},
+       "3d0106 4003 4402"},
       {Command{SessionId{7}, 6, 3, to_payload("p"), 2, 5, true, true, CommandInterval{9}},
        "03 0407 0806 0c03 110170 1402 1805 1c01 2001 2409"},
       {RelayedDatagram{5, 6, 4, 3, Priority::low, to_payload("p"), RelayedPart::deferred, true,

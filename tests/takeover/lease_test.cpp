@@ -262,6 +262,53 @@ TEST_F(LeaseEndTest, ReleaseAndPreemptionJustBeforeExpiryAreNoExpiry) {
   EXPECT_THAT(details, ElementsAre("acquired", "released", "acquired", "preempted", "acquired"));
 }
 
+TEST_F(LeaseEndTest, ReleaseJustBeforeNextAcquisitionIsNoExpiry) {
+  withholds_session = true;
+  apply_request(0s, kAliceRequest);
+  show_status(0s);
+  apply_request(3s - 2ms, kAliceRelease);
+  apply_request(3s - 1ms, kSupervisorRequest);
+  show_status(3s - 1ms);
+  EXPECT_THAT(details, ElementsAre("acquired", "released", "acquired"));
+}
+
+TEST_F(LeaseEndTest, ExpiryBeforeSupervisorArrivesIsNoPreemption) {
+  apply_request(0s, kAliceRequest);
+  show_status(0s);
+  apply_request(3s, kSupervisorRequest);
+  show_status(3s, 20ms);
+  EXPECT_THAT(details, ElementsAre("acquired", "expired", "acquired"));
+}
+
+TEST_F(LeaseEndTest, LostStatusesCauseNoExpiry) {
+  apply_request(0s, kAliceRequest);
+  show_status(0s);
+  apply_request(2s, kAliceRenewal);
+  EXPECT_TRUE(view.expire_lease(kStart + 3s));
+  show_status(4s);
+  apply_request(4s, kAliceRelease);
+  EXPECT_TRUE(view.expire_lease(kStart + 5s));
+  EXPECT_THAT(details, ElementsAre("acquired"));
+  show_status(6s);
+  EXPECT_THAT(details, ElementsAre("acquired", "released"));
+}
+
+TEST_F(LeaseEndTest, RenewalAfterUnseenExpiryShowsIt) {
+  apply_request(0s, kAliceRequest);
+  show_status(0s);
+  apply_request(4s, kAliceRenewal);
+  show_status(4s);
+  EXPECT_THAT(details, ElementsAre("acquired", "expired", "acquired"));
+}
+
+TEST_F(LeaseEndTest, ReasonIsUnknownIfAnotherLeaseHasEndedSince) {
+  apply_request(0s, kAliceRequest);
+  show_status(0s);
+  apply_request(1s, kSupervisorRequest);
+  show_status(5s);
+  EXPECT_THAT(details, ElementsAre("acquired", "ended"));
+}
+
 TEST(LeaseServerTest, ReportsExpiryWhileNoProcessRanOnce) {
   TimePoint now = kStart;
   OfflineRobot robot{now};

@@ -17,6 +17,14 @@ struct Version1Record {
   bool is_held = false;
 };
 
+/// As release 0.4.0 has stored it.
+struct Version2Record {
+  takeover::SessionId session{};
+  std::string operator_name;
+  bool is_supervisor = false;
+  TimePoint expiry;
+};
+
 /// Returns how far this process's time namespace is ahead of the host's.
 Duration read_time_namespace_offset() {
   std::ifstream offsets{"/proc/self/timens_offsets"};
@@ -39,6 +47,9 @@ GrantMemory::GrantMemory(takeover::InstallationId installation)
 
 std::optional<StoredGrant> GrantMemory::load_grant() const {
   auto grant = record_.load_value<StoredGrant>();
+  if (const auto record = grant ? std::nullopt : record_.load_value<Version2Record>()) {
+    grant = {record->session, record->operator_name, record->is_supervisor, record->expiry};
+  }
   if (grant) {
     grant->expiry += clock_offset_;
   }

@@ -38,10 +38,10 @@ void CommandRecorder::handle_command(const Command& command, const api::Receipt&
   });
 }
 
-void CommandRecorder::handle_request(TimePoint send_time, const LeaseRequest& request,
-                                     bool is_holder) {
-  // The commands after an earlier request may have reached the previous process on a faster route.
-  if (!track_session(request.session, is_holder) || send_time < start_time_) {
+void CommandRecorder::handle_request(const LeaseRequest& request, bool is_holder) {
+  // Only a request that names this process is newer than every command that the previous one got.
+  if (!track_session(request.session, is_holder) ||
+      (!recorded_count_ && request.instance != instance_)) {
     return;
   }
   std::uint64_t& recorded_count =

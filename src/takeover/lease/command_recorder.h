@@ -12,21 +12,21 @@ namespace mpdgram::takeover {
 /// other log knows that if the gateway has crashed, or if a delivery report was lost.
 class CommandRecorder {
  public:
-  /// `robot` must outlive the object.
-  explicit CommandRecorder(api::InternalRobot& robot) : robot_(robot) {}
+  /// `robot` must outlive the object. `instance` is that of this process.
+  CommandRecorder(api::InternalRobot& robot, InstanceId instance)
+      : robot_(robot), instance_(instance) {}
 
   /// Takes every command before the applications do. `is_admitted` is the decision of the lease.
   void handle_command(const Command& command, const api::Receipt& receipt, bool is_admitted);
-  /// Takes every request, which was sent at or after `send_time`. `is_holder` is true if its
-  /// session holds the lease afterwards.
-  void handle_request(TimePoint send_time, const LeaseRequest& request, bool is_holder);
+  /// Takes every request. `is_holder` is true if its session holds the lease afterwards.
+  void handle_request(const LeaseRequest& request, bool is_holder);
 
  private:
   /// Returns true if `session` is the tracked one, which it becomes if it `is_holder`.
   bool track_session(SessionId session, bool is_holder);
 
   api::InternalRobot& robot_;
-  TimePoint start_time_ = robot_.get_time();
+  InstanceId instance_;
   std::optional<SessionId> session_;
   /// Commands with lower numbers are recorded, or may have reached an earlier process.
   std::optional<std::uint64_t> recorded_count_;

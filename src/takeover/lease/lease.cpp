@@ -15,6 +15,7 @@ using StoredExpiryUnit = std::chrono::duration<std::int64_t, std::ratio<1, 4>>;
 void Lease::restore_grant(TimePoint now, const StoredGrant& grant) {
   grant_ = {grant.session, grant.operator_name, grant.is_supervisor,
             std::min(grant.expiry, grant.is_held ? now + duration_ : now)};
+  is_running_ = grant.is_held;
 }
 
 std::optional<StoredGrant> Lease::get_stored_grant(TimePoint now) const {
@@ -26,7 +27,11 @@ std::optional<StoredGrant> Lease::get_stored_grant(TimePoint now) const {
 }
 
 void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request) {
+  if (!is_held(now)) {
+    record_end(LeaseEndReason::expired);
+  }
   if (may_acquire(now, request)) {
+    record_end(LeaseEndReason::preempted);
     ++term_;
     grant_ = {request.session, std::string{request.name}};
   }
@@ -36,6 +41,7 @@ void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseReques
   grant_.commands.handle_request(request);
   if (request.action == LeaseAction::release &&
       grant_.commands.has_settled(request.command_count)) {
+    record_end(LeaseEndReason::released);
     grant_.session.reset();
     grant_.expiry = TimePoint::min();
     return;
@@ -43,6 +49,14 @@ void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseReques
   grant_.is_supervisor = request.is_supervisor;
   supervisor_term_ = request.is_supervisor ? term_ : supervisor_term_;
   grant_.expiry = std::max(grant_.expiry, send_time + duration_);
+  is_running_ = is_held(now);
+}
+
+void Lease::record_end(LeaseEndReason reason) {
+  if (std::exchange(is_running_, false)) {
+    ++end_count_;
+    end_reason_ = reason;
+  }
 }
 
 void Lease::handle_reconnect(TimePoint now) { reservation_end_ = now + kReservationDuration; }
@@ -52,13 +66,16 @@ bool Lease::admit_command(TimePoint now, const Command& command) {
 }
 
 LeaseStatus Lease::get_status(TimePoint now) const {
+  const bool has_expired = is_running_ && !is_held(now);
   return {.identity = identity_,
           .term = term_,
           .session = grant_.session.value_or(SessionId{}),
           .remaining_time = std::chrono::ceil<Milliseconds>(std::max(grant_.expiry, now) - now),
           .is_supervisor = grant_.is_supervisor,
           .missed_command_count = grant_.commands.get_missed_count(),
-          .operator_name = grant_.operator_name};
+          .operator_name = grant_.operator_name,
+          .end_count = end_count_ + (has_expired ? 1 : 0),
+          .end_reason = has_expired ? LeaseEndReason::expired : end_reason_};
 }
 
 bool Lease::may_acquire(TimePoint now, const LeaseRequest& request) const {

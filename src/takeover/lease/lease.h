@@ -69,6 +69,8 @@ class Lease {
   [[nodiscard]] bool is_granted_to(const LeaseRequest& request) const {
     return request.session == grant_.session && request.name == grant_.operator_name;
   }
+  /// Counts the end of the lease, if `is_running_`.
+  void record_end(LeaseEndReason reason);
   [[nodiscard]] bool may_acquire(TimePoint now, const LeaseRequest& request) const;
 
   RobotIdentity identity_;
@@ -76,6 +78,9 @@ class Lease {
   Grant grant_;
   std::uint32_t term_ = 0;             ///< Counts the grants of this process.
   std::uint32_t supervisor_term_ = 0;  ///< Of the latest grant to a supervisor.
+  bool is_running_ = false;  ///< The lease was held after the latest request, and may have expired.
+  std::uint32_t end_count_ = 0;
+  LeaseEndReason end_reason_ = LeaseEndReason::unknown;
   TimePoint reservation_end_ = TimePoint::min();
 };
 

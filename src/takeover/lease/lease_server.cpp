@@ -11,6 +11,8 @@ constexpr Duration kDisplacementReportDuration = std::chrono::seconds{3};
 constexpr Duration kShutdownTimeout = std::chrono::seconds{1};
 /// A process that has not run for this long was paused.
 constexpr Duration kMinPauseDuration = 2 * kTickInterval;
+/// No request may follow an expiry, so this many ticks state it to the gateway.
+constexpr Duration kExpiryReportDuration = 3 * kTickInterval;
 constexpr Duration kStatusRepeatInterval = std::chrono::milliseconds{20};
 
 }  // namespace
@@ -189,7 +191,7 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
   const auto age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
   request_age_ = age - std::min(age, request.gateway_age);
   lease_.handle_request(now, delivery.capture_time, request);
-  recorder_.handle_request(delivery.capture_time, request, lease_.is_held_by(now, request));
+  recorder_.handle_request(request, lease_.is_held_by(now, request));
   gaps_.handle_control_message(now, delivery, lease_.take_command_loss(),
                                robot_.get_peer(delivery.peer)->name);
   apply_lease_change(now);
@@ -236,13 +238,17 @@ void LeaseServer::apply_lease_change(TimePoint now) {
     if (grant && stored_grant_ && stored_grant_->is_held && !grant->is_held &&
         view_.get_holder_name().empty()) {
       // The lease expired before this process could see it.
-      view_.log_expiry(grant->operator_name, grant->is_supervisor);
+      view_.log_end(grant->operator_name, grant->is_supervisor, LeaseEndReason::expired);
     }
     stored_grant_ = std::move(grant);
     config_.store_grant(stored_grant_);
   }
-  if (!view_.apply_status(now, lease_.get_status(now))) {
+  const LeaseStatus status = lease_.get_status(now);
+  if (!view_.apply_status(now, status)) {
     return;
+  }
+  if (!status.is_held() && status.end_reason == LeaseEndReason::expired) {
+    announced_expiry_ = now + kExpiryReportDuration;
   }
   health_.clear_health();
   operator_rate_.reset();

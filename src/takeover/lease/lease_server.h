@@ -76,7 +76,7 @@ class LeaseServer {
   CommandGapWriter gaps_{host_};
   BatchGuard batches_;
   MoveCoordinator moves_{robot_, !config_.lease.exempt_channels.empty()};
-  CommandRecorder recorder_{robot_};
+  CommandRecorder recorder_{robot_, config_.identity.instance};
   HealthReporter health_{host_, "robot"};
   std::optional<SendRate> operator_rate_;
   DropCounters drops_;
@@ -89,7 +89,7 @@ class LeaseServer {
   /// No request has arrived on the latest connection, so its gateway may have no status.
   bool is_status_due_ = false;
   TimePoint status_time_ = TimePoint::min();  ///< Of the latest status.
-  /// Until then, a gateway that has missed the end of the lease refuses its applications' commands.
+  /// Until then, a gateway may have missed the end of the lease.
   TimePoint announced_expiry_ = TimePoint::min();
   TimePoint run_time_ = kNever;  ///< Of the latest tick or delivery.
   SendOptions control_options_ = kControlSendOptions;

@@ -17,9 +17,9 @@ std::string describe_loss(const LeaseStatus& status, bool is_same_grant) {
   if (status.operator_name.empty()) {
     return "has ended: the robot's daemon has restarted, and has no record of this takeover";
   }
-  return fmt::format(
-      "{} {}", status.is_supervisor ? "was taken by supervisor" : "expired and passed to operator",
-      status.operator_name);
+  return fmt::format("{} {}",
+                     status.is_supervisor ? "was taken by supervisor" : "has passed to operator",
+                     status.operator_name);
 }
 
 }  // namespace

@@ -319,7 +319,7 @@ void RobotLeg::remove_expired_state(TimePoint now) {
 
 bool RobotLeg::is_idle(TimePoint now) const {
   return requests_.empty() && waiting_commands_.empty() && get_holder_name().empty() &&
-         health_.get_diagnosis(now).causes.empty();
+         !lease_.awaits_end() && health_.get_diagnosis(now).causes.empty();
 }
 
 ChannelSet RobotLeg::get_read_channels() const {
