@@ -87,7 +87,19 @@ bool LinkModel::cross_bottleneck(Packet& packet, NetworkStatistics& statistics) 
 
 bool LinkModel::leave_link(Packet& packet, BufferPool& pool, std::vector<Packet>& injected) {
   DelayStage& stage = get_link(packet.flow).delay_stages[packet.flow.direction];
-  return stage.propagate_packet(packet, pool, injected);
+  const std::size_t first_copy_index = injected.size();
+  if (!stage.propagate_packet(packet, pool, injected)) {
+    return false;
+  }
+  // This follows the stage, which keeps the link's order: a near zone need not wait for a far one.
+  if (packet.flow.gateway < config_.gateway_delays.size()) {
+    const Duration delay = config_.gateway_delays[packet.flow.gateway];
+    packet.time += delay;
+    for (Packet& copy : std::span{injected}.subspan(first_copy_index)) {
+      copy.time += delay;
+    }
+  }
+  return true;
 }
 
 void LinkModel::advance_bottlenecks(TimePoint now) {

@@ -155,6 +155,8 @@ struct NetworkConfig {
   std::vector<PathConfig> paths;
   std::vector<BottleneckConfig> bottlenecks;
   std::vector<LinkConfig> links;
+  /// By gateway: the delay that its zone adds in each direction. Further gateways have none.
+  std::vector<Duration> gateway_delays;
   /// Totals cover [warmup, duration) from the start of traffic, and timelines [0, duration).
   Duration warmup{};
   Duration duration{};

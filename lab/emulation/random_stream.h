@@ -18,6 +18,7 @@ enum class RandomPurpose : std::uint8_t {
   event_spread,
   modem,
   handover,
+  stall,
 };
 
 /// A SplitMix64 generator. Its state is one word, so each link stage has its own stream, and the

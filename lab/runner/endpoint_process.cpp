@@ -65,7 +65,8 @@ RobotConfig make_robot_config(const HostContext& host, history::ProcessId robot)
     config.paths.push_back({.name = scenario.paths[path.path].name,
                             .bind = std::move(bind),
                             .via = std::move(via),
-                            .priority = path.priority});
+                            .priority = path.priority,
+                            .is_metered = scenario.paths[path.path].is_metered});
   }
   return config;
 }

@@ -123,6 +123,12 @@ void read_action_arguments(TableReader& table, Event& event) {
       require_target(is_on_process && !event.gateway, "robots");
       event.value = table.require_value("value", table.read_count("value", 1, kMaxWeight));
       break;
+    case EventKind::stall:
+      event.stall_settings = {
+          table.require_value("stall_ms", table.read_interval("stall_ms", {0.001, 60'000})),
+          table.require_value("interval_s",
+                              table.read_duration("interval_s", {0.001, kTimeLimitsSeconds.max}))};
+      [[fallthrough]];
     default:
       require_target(is_on_process || is_on_operator, "a gateway, an operator or robots");
   }
@@ -139,8 +145,8 @@ Event read_event(TableReader& table, LoadContext& context, const Scenario& scena
 
   // The names are in the order of EventKind, from `rebind` on.
   if (const auto index = table.read_enum<std::size_t>(
-          "action",
-          {"rebind", "set_priority", "set_profile", "set_weight", "kill", "pause", "drain"})) {
+          "action", {"rebind", "set_priority", "set_profile", "set_weight", "kill", "pause",
+                     "drain", "stall"})) {
     event.kind = static_cast<EventKind>(static_cast<std::size_t>(EventKind::rebind) + *index);
     read_action_arguments(table, event);
   } else {

@@ -59,7 +59,7 @@ LoadContext::LoadContext(std::filesystem::path directory, std::uint32_t file_rob
       robot_count_(robot_count) {}
 
 RobotRange LoadContext::read_robots(TableReader& table) const {
-  const RobotRange range = table.read_robot_range("robots", file_robot_count_)
+  const RobotRange range = table.read_index_range("robots", file_robot_count_)
                                .value_or(RobotRange{0, file_robot_count_});
   return {rescale_count(range.begin), rescale_count(range.end)};
 }

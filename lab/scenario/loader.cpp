@@ -174,8 +174,24 @@ PathSpec read_path(TableReader& table, LoadContext& context, const Scenario& sce
     }
     path.via.push_back(index);
   }
+  path.priority = table.read_count("priority", 0, kMaxPathPriority).value_or(path.priority);
+  path.is_metered = table.read_boolean("metered").value_or(false);
   read_link(table, context, path);
   return path;
+}
+
+Zone read_zone(TableReader& table, const Scenario& scenario) {
+  Zone zone{.name = read_name(table, scenario.zones),
+            .region = table.read_string("region").value_or(""),
+            .gateways = table.require_value(
+                "gateways", table.read_index_range("gateways", scenario.gateway_count)),
+            .delay = table.read_duration("delay_ms", kDelayLimitsMs).value_or(Duration{})};
+  for (const Zone& other : scenario.zones) {
+    if (zone.gateways.begin < other.gateways.end && other.gateways.begin < zone.gateways.end) {
+      table.reject_key("gateways", fmt::format("overlaps zone {}", quote_text(other.name)));
+    }
+  }
+  return zone;
 }
 
 /// Adds one operator for each robot of the table, and returns the path that they have.
@@ -229,15 +245,23 @@ Scenario read_top_level(TableReader& root, const std::filesystem::path& path) {
   return scenario;
 }
 
+/// Returns how many stalls `event` causes in one process, on average at most.
+std::size_t count_stalls(const Scenario& scenario, const Event& event) {
+  return event.kind == EventKind::stall ? (event.until.value_or(scenario.duration) - event.at) /
+                                              event.stall_settings.mean_interval
+                                        : 0;
+}
+
 void read_events(TableReader& root, LoadContext& context, Scenario& scenario) {
   std::size_t robot_event_count = 0;
   read_elements(root, "event", kMaxEventCount, scenario.events, [&](TableReader& table) {
     Event event = read_event(table, context, scenario);
-    robot_event_count += event.robots.size();
+    const std::size_t process_count = event.gateway ? 1 : event.robots.size();
+    robot_event_count += event.robots.size() + (process_count * count_stalls(scenario, event));
     if (robot_event_count > kMaxRobotEventCount) {
-      table.reject_key("robots",
-                       fmt::format("the ranges of all events exceed the limit of {} robots",
-                                   kMaxRobotEventCount));
+      table.reject_key(
+          "robots", fmt::format("the ranges of all events exceed the limit of {} robots and stalls",
+                                kMaxRobotEventCount));
     }
     return event;
   });
@@ -270,7 +294,8 @@ Scenario read_scenario(TableReader root, const std::filesystem::path& path,
                        const Overrides& overrides) {
   Scenario scenario = read_top_level(root, path);
   // A misspelt key is reported before the errors that its absence would cause.
-  root.accept_keys({"group", "traffic", "bottleneck", "path", "operator", "event", "gateway_list"});
+  root.accept_keys(
+      {"zone", "group", "traffic", "bottleneck", "path", "operator", "event", "gateway_list"});
   root.reject_unread_keys();
   if (scenario.duration == Duration{}) {
     root.reject_missing_key("duration_s");
@@ -284,6 +309,8 @@ Scenario read_scenario(TableReader root, const std::filesystem::path& path,
   scenario.profile = overrides.profile.value_or(scenario.profile);
 
   LoadContext context{path.parent_path(), file_robot_count, scenario.robot_count};
+  read_elements(root, "zone", kMaxGatewayCount, scenario.zones,
+                [&](TableReader& table) { return read_zone(table, scenario); });
   read_elements(root, "group", kMaxGroupCount, scenario.groups,
                 [&](TableReader& table) { return read_group(table, context); });
   read_elements(root, "bottleneck", kMaxBottleneckCount, scenario.bottlenecks,

@@ -216,6 +216,10 @@ emulation::NetworkConfig make_network_config(const Scenario& scenario) {
                                   .robot_count = scenario.get_client_count(),
                                   .warmup = scenario.warmup,
                                   .duration = scenario.duration};
+  for (std::uint32_t gateway = 0; gateway < scenario.gateway_count; ++gateway) {
+    const Zone* const zone = scenario.find_zone(gateway);
+    config.gateway_delays.push_back(zone == nullptr ? Duration{} : zone->delay);
+  }
   for (std::size_t index = 0; index < scenario.bottlenecks.size(); ++index) {
     config.bottlenecks.push_back(make_bottleneck_config(scenario, index));
   }

@@ -115,6 +115,16 @@ struct PathSpec {
   RobotRange robots;
   std::vector<std::size_t> via;  ///< Indices into Scenario::bottlenecks.
   PerDirection<LinkSettings> link;
+  std::uint8_t priority = kDefaultPathPriority;
+  bool is_metered = false;
+};
+
+/// Gateways that fail together, and are equally far from every robot and operator.
+struct Zone {
+  std::string name;
+  std::string region;
+  RobotRange gateways;  ///< Gateway indices.
+  Duration delay{};     ///< Added in each direction.
 };
 
 /// The operator of one robot. In the network it is one client for each gateway, like a robot with
@@ -157,6 +167,13 @@ enum class EventKind : std::uint8_t {
   kill,
   pause,
   drain,
+  stall,
+};
+
+/// Pauses at random times, as on a busy host.
+struct StallSettings {
+  Interval<double> duration_ms;
+  Duration mean_interval{};  ///< From the end of one stall to the start of the next.
 };
 
 /// What a gateway's application does with the datagrams for it.
@@ -183,6 +200,7 @@ struct Event {
   PerDirection<LinkSettings> link;         ///< For change_path.
   BottleneckSettings bottleneck_settings;  ///< For change_bottleneck.
   GatewaySettings gateway_settings;        ///< For change_gateway.
+  StallSettings stall_settings;            ///< For stall.
   std::uint8_t value = 0;                  ///< For set_priority and set_weight.
   Profile profile = Profile::resilient;    ///< For set_profile.
 };
@@ -208,6 +226,12 @@ struct Scenario {
   [[nodiscard]] bool has_operator(std::uint32_t robot) const {
     return std::ranges::count(operators, robot, &Operator::robot) > 0;
   }
+  /// Returns null if `gateway` is in no zone.
+  [[nodiscard]] const Zone* find_zone(std::uint32_t gateway) const {
+    const auto zone = std::ranges::find_if(
+        zones, [gateway](const Zone& candidate) { return candidate.gateways.contains(gateway); });
+    return zone == zones.end() ? nullptr : &*zone;
+  }
 
   std::string name;
   Duration duration{};
@@ -225,6 +249,7 @@ struct Scenario {
   double clock_drift_ppm = 0;
   std::optional<Duration> stated_clock_error;
   Profile profile = Profile::resilient;
+  std::vector<Zone> zones;
   std::vector<Group> groups;
   std::vector<Traffic> traffic;  ///< Never empty.
   std::vector<Bottleneck> bottlenecks;

@@ -124,8 +124,7 @@ std::optional<Interval<double>> TableReader::read_interval(std::string_view key,
   return interval;
 }
 
-std::optional<RobotRange> TableReader::read_robot_range(std::string_view key,
-                                                        std::uint32_t robot_count) {
+std::optional<RobotRange> TableReader::read_index_range(std::string_view key, std::uint32_t count) {
   const Setting* value = find_value(key);
   if (value == nullptr) {
     return std::nullopt;
@@ -133,7 +132,7 @@ std::optional<RobotRange> TableReader::read_robot_range(std::string_view key,
   if (value->kind != Kind::array) {
     reject_value(*value, "a half-open range [from, to]");
   }
-  const auto [begin, end] = *read_interval(key, {0, static_cast<double>(robot_count), true});
+  const auto [begin, end] = *read_interval(key, {0, static_cast<double>(count), true});
   return RobotRange{static_cast<std::uint32_t>(begin), static_cast<std::uint32_t>(end)};
 }
 

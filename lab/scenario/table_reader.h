@@ -40,8 +40,8 @@ class TableReader {
   std::optional<Duration> read_duration(std::string_view key, Limits limits);
   /// Reads a number or `[min, max]`.
   std::optional<Interval<double>> read_interval(std::string_view key, Limits limits);
-  /// Reads `[from, to]`, with `to` at most `robot_count`.
-  std::optional<RobotRange> read_robot_range(std::string_view key, std::uint32_t robot_count);
+  /// Reads `[from, to]`, with `to` at most `count`.
+  std::optional<RobotRange> read_index_range(std::string_view key, std::uint32_t count);
   std::optional<bool> read_boolean(std::string_view key);
   std::optional<std::string> read_string(std::string_view key);
   std::vector<std::string> read_strings(std::string_view key);

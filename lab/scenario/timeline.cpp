@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/duration_math.h"
 #include "lab/emulation/random_stream.h"
 #include "lab/scenario/event_schedule.h"
 #include "takeover/lease_policy.h"
@@ -12,7 +13,7 @@ namespace {
 
 RobotSettings::PathSettings compute_path_settings(const Scenario& scenario, std::size_t path,
                                                   ActiveEvents events) {
-  RobotSettings::PathSettings settings{.path = path};
+  RobotSettings::PathSettings settings{.path = path, .priority = scenario.paths[path].priority};
   for (const Direction direction : emulation::kDirections) {
     auto state = scenario.paths[path].link[direction].state;
     for (const Event* event : events) {
@@ -76,17 +77,42 @@ ProcessState get_process_state(const Event& event) {
   }
 }
 
+/// Adds the pauses of the stall event `event_index` to `schedule`, wherever the process runs.
+/// `index` selects the random stream.
+void add_stalls(const Scenario& scenario, std::size_t event_index, std::uint32_t index,
+                emulation::Schedule<ProcessState>& schedule) {
+  const auto& [duration_ms, mean_interval] = scenario.events[event_index].stall_settings;
+  const EventWindow window = get_event_window(scenario, event_index, index);
+  const Duration end = std::min(window.until.value_or(scenario.duration), scenario.duration);
+  emulation::RandomStream random{
+      scenario.seed, emulation::RandomPurpose::stall, {event_index, index}};
+  auto& changes = schedule.changes;
+  for (Duration time = window.at; time < end;) {
+    const Duration start = time + from_seconds(random.draw_exponential(to_seconds(mean_interval)));
+    time = start +
+           from_seconds(std::lerp(duration_ms.min, duration_ms.max, random.draw_fraction()) / 1000);
+    const auto next = std::ranges::upper_bound(changes, start, {},
+                                               &emulation::Schedule<ProcessState>::Change::time);
+    if (time < end && schedule.get_value(start) == ProcessState::running &&
+        (next == changes.end() || next->time > time)) {
+      changes.insert(next, {{start, ProcessState::paused}, {time, ProcessState::running}});
+    }
+  }
+}
+
 emulation::Schedule<ProcessState> make_process_schedule(const Scenario& scenario, ProcessRole role,
                                                         std::uint32_t index) {
   const bool is_robot = role != ProcessRole::gateway;
   if (role == ProcessRole::operator_station) {  // Events name it by its clients, like robots.
     index = scenario.operators[index].clients.begin;
   }
+  const auto is_target = [&](const Event& event) {
+    return is_robot ? !event.gateway && event.robots.contains(index) : event.gateway == index;
+  };
   auto schedule = make_event_schedule(
       scenario, index,
       [&](const Event& event) {
-        return get_process_state(event) != ProcessState::running &&
-               (is_robot ? !event.gateway && event.robots.contains(index) : event.gateway == index);
+        return get_process_state(event) != ProcessState::running && is_target(event);
       },
       [](ActiveEvents events) {
         ProcessState state = ProcessState::running;
@@ -103,6 +129,12 @@ emulation::Schedule<ProcessState> make_process_schedule(const Scenario& scenario
         later == changes.begin() ? schedule.initial : std::prev(later)->value;
     changes.insert(changes.erase(changes.begin(), later), {*start, state});
     schedule.initial = ProcessState::killed;
+  }
+  for (std::size_t event_index = 0; event_index < scenario.events.size(); ++event_index) {
+    if (const Event& event = scenario.events[event_index];
+        event.kind == EventKind::stall && is_target(event)) {
+      add_stalls(scenario, event_index, index, schedule);
+    }
   }
   return schedule;
 }

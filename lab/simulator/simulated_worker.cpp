@@ -173,6 +173,7 @@ api::InternalRobot& SimulatedWorker::open_client(const WorkerEnvironment& enviro
   const auto schedule = scenario::make_robot_schedule(scenario, environment.fleet.get_client(id_));
   for (const scenario::RobotSettings::PathSettings& settings : schedule.initial.paths) {
     path.name = scenario.paths[settings.path].name;
+    path.is_metered = scenario.paths[settings.path].is_metered;
     paths_->set_path(now, static_cast<PathId>(settings.path), path);
   }
 

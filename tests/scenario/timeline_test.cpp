@@ -49,6 +49,24 @@ TEST(TimelineTest, EventAffectsOnlyRobotsWithThePathOrTheBottleneck) {
   }
 }
 
+TEST(TimelineTest, StallsPauseOnlyARunningProcessWithinTheirWindow) {
+  const auto actions = make_process_actions(make_scenario(R"(
+    event = [{at_s = 2, until_s = 22, gateway = 0, action = 'stall', stall_ms = [10, 30], interval_s = 0.1},
+             {at_s = 10, until_s = 20, gateway = 0, action = 'kill'}])"));
+  EXPECT_NEAR(std::ranges::count(actions, pause, &ProcessAction::kind), 10 / 0.12, 25);
+  for (std::size_t index = 0; index < actions.size(); index += 2) {
+    const ProcessAction& first = actions[index];
+    const ProcessAction& second = actions.at(index + 1);
+    if (first.kind == kill) {
+      EXPECT_EQ(second.kind, start);
+      continue;
+    }
+    EXPECT_EQ(std::pair(first.kind, second.kind), std::pair(pause, resume));
+    EXPECT_TRUE(first.time >= 2s && second.time < 22s);
+    EXPECT_TRUE(second.time - first.time >= 10ms && second.time - first.time <= 30ms);
+  }
+}
+
 TEST(TimelineTest, DrivenRobotsHaveThePolicyOfTheDefaultLease) {
   const Scenario scenario = make_scenario(R"(
     profile = 'economy'
