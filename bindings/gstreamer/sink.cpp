@@ -5,6 +5,8 @@
 
 #include <functional>
 
+#include "bindings/gstreamer/upstream_pad.h"
+
 namespace mpdgram::gstreamer {
 namespace {
 
@@ -17,6 +19,20 @@ Duration get_timestamp_age(GstBaseSink* element, GstClockTime timestamp) {
   const GstClockTime now = gst_element_get_current_running_time(GST_ELEMENT(element));
   const auto time = to_running_time(element->segment, timestamp);
   return GST_CLOCK_TIME_IS_VALID(now) && time ? Duration{now} - *time : Duration::zero();
+}
+
+/// Returns the sum of the pads' running time offsets from `sink_pad` up to the nearest encoder.
+gint64 sum_pad_offsets(GstPad* sink_pad) {
+  gint64 sum = 0;
+  for (Owned<GstPad> pad{gst_pad_get_peer(sink_pad)}; pad; pad = get_upstream_pad(pad.get())) {
+    const Owned<GstPad> peer{gst_pad_get_peer(pad.get())};
+    sum += gst_pad_get_offset(pad.get()) + (peer ? gst_pad_get_offset(peer.get()) : 0);
+    if (const Owned<GstElement> element{gst_pad_get_parent_element(pad.get())};
+        GST_IS_VIDEO_ENCODER(element.get())) {
+      break;
+    }
+  }
+  return sum;
 }
 
 std::uint64_t draw_first_frame_number() { return (std::uint64_t{g_random_int()} + 1) << 30U; }
@@ -261,8 +277,10 @@ void Sink::update_frame_skipping() const {
 
 void Sink::request_keyframe(const EncoderInput* input) const {
   GST_DEBUG_OBJECT(element_, "requesting a keyframe");
-  gst_pad_push_event(element_->sinkpad,
-                     gst_video_event_new_upstream_force_key_unit(GST_CLOCK_TIME_NONE, TRUE, 0));
+  GstEvent* const event = gst_video_event_new_upstream_force_key_unit(GST_CLOCK_TIME_NONE, TRUE, 0);
+  // GStreamer subtracts the pads' offsets even from GST_CLOCK_TIME_NONE, which then means never.
+  gst_event_set_running_time_offset(event, sum_pad_offsets(element_->sinkpad));
+  gst_pad_push_event(element_->sinkpad, event);
   if (input != nullptr) {
     input->request_keyframe();
   }
