@@ -60,9 +60,9 @@ run_ctest() {
   ctest --test-dir "$1" --parallel "$(get_job_count)" --output-on-failure --no-tests=error "${@:2}"
 }
 
-# Usage: run_pytest BUILD_DIRECTORY PYTEST_ARGUMENT... Each test runs several processes in real time,
-# so it gets four jobs. Debian's interpreter is the one that finds the python3-* packages.
+# Usage: run_pytest BUILD_DIRECTORY PYTEST_ARGUMENT... Each test runs several processes, so it gets
+# two jobs, or CORES_PER_TEST. Debian's interpreter is the one that finds the python3-* packages.
 run_pytest() {
   MPDGRAM_BINARY=$1/mpdgram /usr/bin/python3 -m pytest -p no:cacheprovider \
-    --numprocesses=$(($(get_job_count) / 4)) "${@:2}"
+    --numprocesses=$(($(get_job_count) / ${CORES_PER_TEST:-2})) "${@:2}"
 }

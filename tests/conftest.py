@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,23 @@ import pytest
 from daemons import Fleet
 from deployment import Deployment
 from namespaces import Network, find_missing_support
+from real_time import RealTimeChecks
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--real-time", action="store_true",
+                     help="run only the tests with the real_time fixture, and check their limits")
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:
+    if config.getoption("--real-time"):
+        items[:] = [item for item in items if "real_time" in item.fixturenames]
+
+
+@pytest.fixture
+def real_time(request: pytest.FixtureRequest) -> Iterator[RealTimeChecks]:
+    with contextlib.closing(RealTimeChecks(request.config.getoption("--real-time"))) as instance:
+        yield instance
 
 
 @pytest.fixture(scope="session")

@@ -5,6 +5,7 @@ import time
 
 from daemons import send_until_received, wait_until
 from namespaces import GATEWAY_IPV4
+from real_time import RealTimeChecks
 
 CHANNEL_ADDRESS = "127.0.0.1:5000"
 ALL_MODEMS = "name=lte,device=wwan*"
@@ -65,6 +66,9 @@ class Deployment:
             return [path["remote_address"].split(":")[0] for path in peer["paths"]] == [host]
 
         self.gateway.wait_for_peer(has_only_source, f"the robot's only path comes from {host}")
+
+    def check_no_reconnect(self, real_time: RealTimeChecks) -> None:
+        real_time.check_count(self.robot.get_status()["connections_established"], 1, "connections")
 
     def make_payload(self, size=1200):
         return str(next(self.payload_numbers)).encode().ljust(size)

@@ -8,6 +8,7 @@ import gi
 
 from daemons import wait_until
 from local_clients import LIBRARY
+from real_time import RealTimeChecks
 
 gi.require_version("Gst", "1.0")
 from gi.repository import Gst  # noqa: E402
@@ -60,6 +61,12 @@ class Pipeline:
     def wait_for_frames(self, count=10):
         expected_count = len(self.frames) + count
         wait_until(lambda: len(self.frames) >= expected_count, f"{count} more frames")
+
+    def check_no_discontinuity(self, real_time: RealTimeChecks) -> None:
+        first_frame, *frames = list(self.frames)
+        assert first_frame.is_discontinuous
+        real_time.check_count(sum(frame.is_discontinuous for frame in frames), 0, "discontinuities",
+                              per_stall=2)
 
     def read_messages(self):
         """Returns the texts of all warnings and errors so far."""

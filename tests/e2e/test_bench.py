@@ -8,11 +8,12 @@ import pytest
 
 from daemons import Fleet, wait_until
 
-SHORT_RUN = ["--warmup", "0.5", "--duration", "1", "--rate", "50"]
+# The tests need deliveries within the run, of which stalls of the host can take several seconds.
+RUN_OPTIONS = ["--warmup", "0.5", "--duration", "10", "--rate", "50"]
 
 
 def run_benchmark(fleet, *arguments):
-    result = fleet.run_command("bench", *arguments, *SHORT_RUN)
+    result = fleet.run_command("bench", *arguments, *RUN_OPTIONS)
     assert result.returncode == 0, result.stderr
     return json.loads(result.stdout)
 
@@ -20,7 +21,7 @@ def run_benchmark(fleet, *arguments):
 def test_gateway_and_bare_loop_get_the_same_load(fleet):
     report = run_benchmark(fleet, "gateway", "--robots", "4", "--workers", "2")
     for measurement in (report, report["bare_loop"]):
-        assert measurement["offered"] == 200
+        assert measurement["offered"] == 2000
         assert 0 < measurement["on_time_ratio"] <= 1
         assert measurement["gateway_cpu_us_per_datagram"] > 0
         assert measurement["feedback_per_datagram"] > 0
@@ -41,7 +42,7 @@ def test_gateway_daemon_cpu_is_reported_apart_from_application(fleet, interface)
 
 def test_frames_keep_the_mean_rate(fleet):
     report = run_benchmark(fleet, "load", "--robots", "4", "--datagrams-per-frame", "5")
-    assert report["offered"] == 200
+    assert report["offered"] == 2000
     assert 0 < report["on_time_ratio"] <= 1
 
 

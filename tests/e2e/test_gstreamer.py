@@ -119,12 +119,12 @@ def test_frames_dropped_after_the_encoder_freeze_the_picture(link, pipelines):
     assert next(frame for frame in receiver.frames if frame.checksum in later_checksums).is_keyframe
 
 
-def test_frames_dropped_before_the_encoder_cause_no_keyframes(link, pipelines):
+def test_frames_dropped_before_the_encoder_cause_no_keyframes(link, pipelines, real_time):
     sender = pipelines.start_sender(link.robot, camera=f"{CAMERA} ! identity drop-probability=0.3")
 
     sender.wait_for_frames(40)
 
-    assert sum(frame.is_discontinuous for frame in list(sender.frames)) == 1
+    sender.check_no_discontinuity(real_time)
 
 
 def test_two_cameras_share_a_slow_link_and_recover(fleet, pipelines):
@@ -215,7 +215,7 @@ def test_recording_with_b_frames_keeps_the_timestamps(link, pipelines):
     assert received_frames != sorted(received_frames, key=lambda frame: frame.pts)
 
 
-def test_display_that_waits_for_timestamps_loses_no_frames(link, pipelines):
+def test_display_that_waits_for_timestamps_loses_no_frames(link, pipelines, real_time):
     receiver = pipelines.start_pipeline(
         f"mpdgramsrc socket={link.gateway.state_directory} robot=r1 ! fakesink name=end sync=true")
     pipelines.start_sender(link.robot, "lifetime=600")
@@ -225,7 +225,7 @@ def test_display_that_waits_for_timestamps_loses_no_frames(link, pipelines):
         return len(receiver.frames)
 
     wait_until(lambda: get_frame_count() >= 45, "45 frames")
-    assert sum(frame.is_discontinuous for frame in list(receiver.frames)) == 1
+    receiver.check_no_discontinuity(real_time)
 
 
 def test_both_ends_warn_of_keyframes_that_cannot_arrive(fleet, pipelines):
@@ -235,7 +235,7 @@ def test_both_ends_warn_of_keyframes_that_cannot_arrive(fleet, pipelines):
     sender = pipelines.start_sender(robot, "", "jpegenc quality=90", camera)
 
     for pipeline in (sender, receiver):
-        assert "size of keyframes" in pipeline.wait_for_message("the sink's `lifetime`")
+        assert "the sink's `lifetime`" in pipeline.wait_for_message("size of keyframes")
     assert receiver.frames == []
 
 

@@ -53,6 +53,14 @@ def test_seek_in_a_recording_skips_no_reference(link, pipelines, tmp_path):
         assert frame.is_keyframe or indices[frame.checksum] == indices[previous.checksum] + 1
 
 
+@pytest.mark.parametrize("element_name", ["encoder", "queue"])
+def test_keyframe_request_passes_a_pad_offset(link, pipelines, element_name):
+    sender = pipelines.start_sender(link.robot, encoder=f"{ENCODER} ! queue name=queue")
+    sender.get_element(element_name).get_static_pad("src").set_offset(600 * Gst.SECOND)
+    sender.wait_for_frames()
+    pipelines.start_receiver(link.gateway).wait_for_frames()
+
+
 def test_live_frame_ahead_of_the_clock_does_not_wait(link, pipelines):
     receiver = pipelines.start_receiver(link.gateway)
     sender = pipelines.start_sender(link.robot)
@@ -368,14 +376,14 @@ def test_frames_whose_timestamps_lag_by_a_second_are_sent(link, pipelines):
     wait_until(lambda: push_frame() > 900, "a frame with a lagging timestamp")
 
 
-def test_display_with_a_long_latency_loses_no_frames(link, pipelines):
+def test_display_with_a_long_latency_loses_no_frames(link, pipelines, real_time):
     receiver = pipelines.start_pipeline(
         f"mpdgramsrc socket={link.gateway.state_directory} robot=r1 "
         f"! fakesink name=end sync=true processing-deadline={Gst.SECOND}")
     pipelines.start_sender(link.robot, "lifetime=600")
 
     receiver.wait_for_frames(20)
-    assert sum(frame.is_discontinuous for frame in list(receiver.frames)) == 1
+    receiver.check_no_discontinuity(real_time)
 
 
 def test_recording_of_openh264_survives_changes_of_the_bit_rate(link, pipelines):

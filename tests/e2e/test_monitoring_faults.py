@@ -9,6 +9,7 @@ import time
 
 from daemons import Fleet, Link, wait_until
 from monitoring import fetch_text, read_metric
+from real_time import RealTimeChecks
 from takeover import Takeover, has_cause, send_command, send_until
 
 
@@ -138,7 +139,7 @@ def test_full_disk_is_exported_after_last_robot_has_left(fleet: Fleet) -> None:
     wait_until(lambda: read_metric(address, "log_failing"), "the log is failing")
 
 
-def test_idle_and_slow_connections_delay_no_scrape(fleet: Fleet) -> None:
+def test_idle_and_slow_connections_delay_no_scrape(fleet: Fleet, real_time: RealTimeChecks) -> None:
     address = fleet.allocate_address(socket.SOCK_STREAM)
     fleet.start_gateway(f"--metrics={address}")
     for prefix in 5 * [b"", b"GET /met", b"GET /metrics HTTP/1.1\r\nContent-Length: 99\r\n\r\n"]:
@@ -147,7 +148,7 @@ def test_idle_and_slow_connections_delay_no_scrape(fleet: Fleet) -> None:
 
     assert "mpdgram_info" in fetch_text(address, "/metrics")
 
-    assert time.monotonic() - start_time < 2
+    real_time.check_duration(start_time, 2, "the scrape")
 
 
 def test_metrics_server_compresses_and_rejects_other_requests(fleet: Fleet) -> None:

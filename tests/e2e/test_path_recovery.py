@@ -10,6 +10,7 @@ from daemons import wait_until
 from deployment import ALL_MODEMS, PRIMARY, Deployment, get_paths
 from name_server import NameServer
 from namespaces import GATEWAY_IPV4, GATEWAY_IPV6, GATEWAY_SECOND_IPV4, Network
+from real_time import RealTimeChecks
 
 GATEWAY_NAME = "gateway.test"
 NAME_SERVER = "192.0.2.53"
@@ -44,14 +45,14 @@ def get_source_port(deployment, path_name):
 
 
 @pytest.mark.parametrize("direction", ["iifname lan", "iifname wan"])
-def test_only_path_leaves_broken_flow_without_reset(network, deployment, direction):
+def test_only_path_leaves_broken_flow_without_reset(network, deployment, direction, real_time):
     network.modems[0].attach_device()
     deployment.start_daemons(PRIMARY)
     deployment.wait_for_working_paths("primary")
     port = get_source_port(deployment, "primary")
     network.modems[0].drop_packets(f"{direction} meta l4proto udp ct reply proto-dst {port}")
     deployment.exchange_datagrams()
-    assert deployment.robot.get_status()["connections_established"] == 1
+    deployment.check_no_reconnect(real_time)
 
 
 @pytest.mark.parametrize("direction", ["iifname lan", "iifname wan"])
@@ -199,7 +200,7 @@ def test_first_start_ignores_portal_on_default_route(
     assert portal.clients
 
 
-def test_false_answer_disturbs_no_path_and_no_restart(network, deployment, name_server):
+def test_false_answer_disturbs_no_path_and_no_restart(network, deployment, name_server, real_time):
     network.attach_modems()
     deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
     deployment.wait_for_working_paths("lte/wwan0", "lte/wwan1")
@@ -209,7 +210,7 @@ def test_false_answer_disturbs_no_path_and_no_restart(network, deployment, name_
     deployment.stream_until(lambda: len(name_server.clients) > 2, "the robot has a false answer")
     deployment.wait_for_lossless_stream()
     status = deployment.robot.get_status()
-    assert status["connections_established"] == 1
+    deployment.check_no_reconnect(real_time)
     # The counters of a replaced subflow would have started again.
     sent_count = sum(path["datagrams_sent"] for path in status["peers"][0]["paths"])
     assert sent_count == status["datagrams"]["sent"]
@@ -235,7 +236,7 @@ def test_false_addresses_on_the_link_take_no_send_buffer(
 
 
 @pytest.mark.parametrize("path", [PRIMARY, FIXED_PORT])
-def test_robot_reaches_named_gateway_on_its_link(network, deployment, name_server, path):
+def test_robot_reaches_named_gateway_on_its_link(network, deployment, name_server, path, real_time):
     network.modems[0].attach_device()
     if path == FIXED_PORT:
         network.modems[0].drop_packets("iifname lan udp dport 7000 udp sport != 7100")
@@ -245,7 +246,7 @@ def test_robot_reaches_named_gateway_on_its_link(network, deployment, name_serve
     name_server.addresses = [PORTAL]
     deployment.start_daemons(path, host=GATEWAY_NAME)
     deployment.exchange_datagrams()
-    assert deployment.robot.get_status()["connections_established"] == 1
+    deployment.check_no_reconnect(real_time)
 
 
 def test_silent_path_keeps_its_verified_address(network, deployment, name_server):
@@ -313,7 +314,9 @@ def test_damaged_address_cache_is_replaced(network, deployment, name_server, tmp
     wait_until(lambda: GATEWAY_IPV4 in cache_path.read_text(), "the cache has the address")
 
 
-def test_robot_follows_moved_gateway_despite_dead_default_route(network, deployment, name_server):
+def test_robot_follows_moved_gateway_despite_dead_default_route(
+    network, deployment, name_server, real_time
+):
     network.attach_modems()
     deployment.start_daemons(ALL_MODEMS, host=GATEWAY_NAME)
     deployment.wait_for_working_paths("lte/wwan0", "lte/wwan1")
@@ -321,7 +324,7 @@ def test_robot_follows_moved_gateway_despite_dead_default_route(network, deploym
     name_server.addresses = [GATEWAY_SECOND_IPV4]
     network.gateway.run_script(f"ip address delete {GATEWAY_IPV4}/32 dev lo")
     deployment.exchange_datagrams()
-    assert deployment.robot.get_status()["connections_established"] == 1
+    deployment.check_no_reconnect(real_time)
 
 
 @pytest.mark.parametrize(
@@ -424,7 +427,8 @@ def test_ipv6_path_uses_source_address_of_its_route(network: Network,
 
 @pytest.mark.parametrize("is_rejected", [False, True])
 def test_ipv6_path_moves_to_new_address_only_if_that_works(
-        network: Network, deployment: Deployment, is_rejected: bool) -> None:
+        network: Network, deployment: Deployment, is_rejected: bool,
+        real_time: RealTimeChecks) -> None:
     def get_flow() -> str:
         return str(get_paths(deployment.gateway)["primary"]["remote_address"])
 
@@ -445,12 +449,13 @@ def test_ipv6_path_moves_to_new_address_only_if_that_works(
         modem.drop_packets("ip6 saddr fd00:8::50")
     deployment.wait_for_lossless_stream()
     assert (get_flow() == first_flow) == is_rejected
-    assert deployment.robot.get_status()["connections_established"] == 1
+    deployment.check_no_reconnect(real_time)
 
 
 @pytest.mark.parametrize("is_rejected", [False, True])
 def test_ipv6_path_with_fixed_port_tries_new_address(
-        network: Network, deployment: Deployment, is_rejected: bool) -> None:
+        network: Network, deployment: Deployment, is_rejected: bool,
+        real_time: RealTimeChecks) -> None:
     modem = network.modems[0]
     modem.attach_device(address="fd00:8::50/64 nodad")
     deployment.start_daemons(f"{PRIMARY},bind=[::]:7100", host=f"[{GATEWAY_IPV6}]", listen="[::]")
@@ -463,7 +468,7 @@ def test_ipv6_path_with_fixed_port_tries_new_address(
         lambda: "counter packets 0 " not in modem.run_script("nft list ruleset"),
         "the path tries the new address")
     deployment.wait_for_lossless_stream()
-    assert deployment.robot.get_status()["connections_established"] == 1
+    deployment.check_no_reconnect(real_time)
 
 
 def test_silent_ipv6_path_keeps_trying_new_address(network: Network,
@@ -487,7 +492,8 @@ def test_silent_ipv6_path_keeps_trying_new_address(network: Network,
 
 
 def test_silent_fixed_port_returns_from_a_rejected_ipv6_address(network: Network,
-                                                                deployment: Deployment) -> None:
+                                                                deployment: Deployment,
+                                                                real_time: RealTimeChecks) -> None:
     modem = network.modems[0]
     modem.attach_device(address="fd00:8::50/64 nodad")
     deployment.start_daemons(f"{PRIMARY},bind=[::]:7100", host=f"[{GATEWAY_IPV6}]", listen="[::]")
@@ -504,7 +510,7 @@ def test_silent_fixed_port_returns_from_a_rejected_ipv6_address(network: Network
     modem.run_script("nft insert rule inet modem faults ip6 saddr fd00:8::50 accept")
 
     deployment.wait_for_lossless_stream()
-    assert deployment.robot.get_status()["connections_established"] == 1
+    deployment.check_no_reconnect(real_time)
 
 
 def test_ipv6_route_of_another_device_is_no_route(network, deployment):

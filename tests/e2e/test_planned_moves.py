@@ -6,11 +6,13 @@ import signal
 import threading
 import time
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import pytest
 
-from daemons import Daemon, Fleet, Link, UdpApplication
+from daemons import Daemon, Fleet, Link, UdpApplication, wait_until
 from local_clients import ClientGroup, mpdgram
+from real_time import RealTimeChecks
 from takeover import Takeover, send_command
 
 DEFAULT_LIFETIME_MS = 150
@@ -20,34 +22,46 @@ STALLED_CHANNEL = 9
 READ_CHANNEL = 10
 
 
+class Stream(NamedTuple):
+    numbers: list[int]  # In the order of arrival.
+    send_times: list[float]  # By number.
+
+    def list_loss_times(self) -> list[float]:
+        """Returns the send times of the numbers that are missing between the first and the last."""
+        missing_numbers = set(range(self.numbers[0], self.numbers[-1])) - set(self.numbers)
+        return [self.send_times[number] for number in sorted(missing_numbers)]
+
+
 @contextlib.contextmanager
 def record_stream(sender: UdpApplication, address: str,
-                  receiver: UdpApplication) -> Iterator[list[int]]:
-    """Sends consecutive numbers during the block, and yields the list of those that arrive."""
-    numbers: list[int] = []
+                  receiver: UdpApplication) -> Iterator[Stream]:
+    """Sends consecutive numbers during the block, and until 300 later ones have arrived."""
+    stream = Stream([], [])
     is_stopped = threading.Event()
 
     def send_numbers() -> None:
         for number in itertools.takewhile(lambda _: not is_stopped.wait(0.004), itertools.count()):
+            stream.send_times.append(time.monotonic())
             sender.send_datagram(b"%d" % number, address)
-            numbers.extend(map(int, filter(bytes.isdigit, receiver.receive_payloads())))
+            stream.numbers.extend(map(int, filter(bytes.isdigit, receiver.receive_payloads())))
 
     thread = threading.Thread(target=send_numbers)
     thread.start()
     try:
-        yield numbers
-        time.sleep(1.5)
+        yield stream
+        sent_count = len(stream.send_times)
+        wait_until(lambda: sum(number >= sent_count for number in list(stream.numbers)) >= 300,
+                   "the stream continues")
     finally:
         is_stopped.set()
         thread.join()
-    assert len(numbers) > 100
 
 
-def check_stream(numbers: list[int], lifetime_ms: int) -> None:
-    """With the default lifetime, a distant robot refuses numbers, and a busy host drops some."""
-    assert numbers == sorted(set(numbers))
+def check_stream(stream: Stream, lifetime_ms: int, real_time: RealTimeChecks) -> None:
+    """With the default lifetime, a distant robot refuses numbers."""
+    assert stream.numbers == sorted(set(stream.numbers))
     if lifetime_ms > DEFAULT_LIFETIME_MS:
-        assert numbers == list(range(numbers[0], numbers[-1] + 1))
+        real_time.check_losses(stream.list_loss_times(), 0, lifetime_ms / 1000)
 
 
 def start_again(gateway: Daemon) -> None:
@@ -56,7 +70,9 @@ def start_again(gateway: Daemon) -> None:
 
 
 @pytest.mark.parametrize("lifetime_ms", [DEFAULT_LIFETIME_MS, 2000])
-def test_move_keeps_order_on_long_and_unequal_paths(fleet: Fleet, lifetime_ms: int) -> None:
+def test_move_keeps_order_on_long_and_unequal_paths(
+    fleet: Fleet, lifetime_ms: int, real_time: RealTimeChecks
+) -> None:
     key, server = fleet.authorize_robot("r1"), fleet.open_application()
     gateways = [fleet.start_gateway(f"--channel=id=1,forward={server.address}", name=f"g{index}")
                 for index in range(2)]
@@ -68,32 +84,32 @@ def test_move_keeps_order_on_long_and_unequal_paths(fleet: Fleet, lifetime_ms: i
     link = Link(fleet.open_application(), address, robot, gateways, server)
     link.send_uplink(b"first")
     time.sleep(1)
-    with record_stream(link.client, address, server) as numbers:
+    with record_stream(link.client, address, server) as stream:
         for _ in range(5):
             time.sleep(2)
             gateway = link.gateway
             gateway.stop()
             start_again(gateway)
-        count_after_moves = len(numbers)
-    assert len(numbers) > count_after_moves
-    check_stream(numbers, lifetime_ms)
+    check_stream(stream, lifetime_ms, real_time)
 
 
 @pytest.mark.parametrize("lifetime_ms", [DEFAULT_LIFETIME_MS, 2000])
-def test_rolling_restart_loses_nothing_of_a_driven_robot(fleet: Fleet, lifetime_ms: int) -> None:
+def test_rolling_restart_loses_nothing_of_a_driven_robot(
+    fleet: Fleet, lifetime_ms: int, real_time: RealTimeChecks
+) -> None:
     takeover = Takeover(fleet, 2, robot_fields=f",lifetime_ms={lifetime_ms}")
     link, operator = takeover.link, takeover.start_operator("alice")
     send_command(operator, link, b"drive")
     first_gateway = link.gateway
     first_gateway.stop()
     time.sleep(11)  # The operator now retries only every 0.5 to 1 s.
-    with record_stream(link.client, link.robot_address, operator.console) as numbers:
+    with record_stream(link.client, link.robot_address, operator.console) as stream:
         time.sleep(1)
         second_gateway = link.gateway
         start_again(first_gateway)
         second_gateway.stop()
-    check_stream(numbers, lifetime_ms)
-    assert numbers[-1] - numbers[0] - len(numbers) < MAX_STALL_LOSS_COUNT
+    check_stream(stream, lifetime_ms, real_time)
+    real_time.check_losses(stream.list_loss_times(), MAX_STALL_LOSS_COUNT, 2)
 
 
 @pytest.mark.parametrize(("gateway_count", "lease_ms"), [(2, 1000), (3, 3000)])

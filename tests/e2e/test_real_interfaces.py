@@ -28,7 +28,7 @@ def test_modems_with_identical_subnets_each_carry_their_own_path(deployment):
 @pytest.mark.parametrize(
     "device, address", [("wwan0", "192.168.8.100/24"), ("wwan7", "192.168.8.77/24")]
 )
-def test_reenumerated_modem_rejoins_the_connection(network, deployment, device, address):
+def test_reenumerated_modem_rejoins_the_connection(network, deployment, device, address, real_time):
     deployment.start_on_both_modems()
     network.modems[0].detach_device()
     wait_until(lambda: "lte/wwan0" not in get_paths(deployment.gateway), "the path is removed")
@@ -36,7 +36,7 @@ def test_reenumerated_modem_rejoins_the_connection(network, deployment, device, 
     deployment.wait_for_working_paths(f"lte/{device}")
     network.modems[1].detach_device()
     deployment.exchange_datagrams()
-    assert deployment.robot.get_status()["connections_established"] == 1
+    deployment.check_no_reconnect(real_time)
 
 
 def test_unplugged_modem_is_a_cause_at_both_ends_until_it_returns(network, deployment):
@@ -139,15 +139,15 @@ def test_packets_of_both_ends_have_the_configured_dscp(network, deployment, fami
     deployment.exchange_datagrams()
 
 
-def test_stalled_modem_affects_only_its_own_path(network, deployment):
+def test_stalled_modem_affects_only_its_own_path(network, deployment, real_time):
     deployment.start_on_both_modems()
     network.robot.run_script("tc qdisc add dev wwan0 root tbf rate 8bit burst 1600 limit 100mb")
     deployment.wait_for_lossless_stream()
     assert get_paths(deployment.robot)["lte/wwan0"]["status"] != "active"
-    assert deployment.robot.get_status()["connections_established"] == 1
+    deployment.check_no_reconnect(real_time)
 
 
-def test_connection_follows_replaced_nat_mapping(network, deployment):
+def test_connection_follows_replaced_nat_mapping(network, deployment, real_time):
     network.modems[0].attach_device()
     deployment.start_daemons(ALL_MODEMS)
     deployment.exchange_datagrams()
@@ -155,7 +155,7 @@ def test_connection_follows_replaced_nat_mapping(network, deployment):
         public_address = network.modems[0].set_public_address(host_number)
         deployment.exchange_datagrams()
         deployment.wait_for_only_source(public_address)
-    assert deployment.robot.get_status()["connections_established"] == 1
+    deployment.check_no_reconnect(real_time)
 
 
 def test_idle_backup_keeps_its_nat_mapping(network, deployment):
@@ -176,26 +176,23 @@ def test_idle_backup_keeps_its_nat_mapping(network, deployment):
     assert get_paths(deployment.gateway)["backup"]["remote_address"] == initial_address
 
 
-def test_metered_backup_is_nearly_silent_until_primary_fails(network, deployment):
+def test_metered_backup_is_nearly_silent_until_primary_fails(network, deployment, real_time):
     def read_backup_counters() -> tuple[int, int]:
         backup = get_paths(deployment.robot)["backup"]
         return backup["bytes_sent"] + backup["bytes_received"], backup["datagrams_sent"]
 
     def is_backup_nearly_silent():
-        # A stall of the host looks like a dead primary, so two of six parts of the stream may have
-        # data. PathStateTest.MeteredBackupCarriesFewProbes shows that nothing else moves data.
         initial_byte_count, initial_datagram_count = read_backup_counters()
-        deployment.send_stream(50)
+        deployment.send_stream(200)
         byte_count, datagram_count = read_backup_counters()
-        parts.append((byte_count - initial_byte_count, datagram_count > initial_datagram_count))
-        byte_counts = [size for size, has_data in parts[-6:] if not has_data]
-        return len(byte_counts) >= 4 and sum(byte_counts[-4:]) < 1000
+        # Each stall of over 10 ms causes probes.
+        return datagram_count == initial_datagram_count and (
+            not real_time.is_enabled or byte_count - initial_byte_count < 1000)
 
-    parts: list[tuple[int, bool]] = []
     network.attach_modems()
     deployment.start_daemons(PRIMARY, METERED_BACKUP)
     deployment.wait_for_working_paths("primary", "backup")
-    wait_until(is_backup_nearly_silent, "the backup carries less than 1,000 bytes in a second")
+    wait_until(is_backup_nearly_silent, "the backup carries only a few probes in a second")
     network.modems[0].drop_packets("")
     deployment.wait_for_lossless_stream()
     assert read_backup_counters()[0] > 50 * 1200
@@ -287,7 +284,9 @@ def test_robot_tries_each_address_of_gateway_name(deployment, dual_stack_modem, 
 
 
 @pytest.mark.parametrize("direction", ["", "iifname lan", "iifname wan"])
-def test_joined_path_leaves_failed_address_family(deployment, dual_stack_modem, direction):
+def test_joined_path_leaves_failed_address_family(
+    deployment, dual_stack_modem, direction, real_time
+):
     def get_family():
         return "ipv6" if "[" in get_paths(deployment.robot)["primary"]["remote_address"] else "ipv4"
 
@@ -297,7 +296,7 @@ def test_joined_path_leaves_failed_address_family(deployment, dual_stack_modem, 
     dual_stack_modem.drop_packets(f"{direction} meta nfproto {failed_family}")
     deployment.exchange_datagrams()
     assert get_family() != failed_family
-    assert deployment.robot.get_status()["connections_established"] == 1
+    deployment.check_no_reconnect(real_time)
 
 
 def test_one_connection_spans_ipv4_and_ipv6_modems(network, deployment, hosts_path):

@@ -46,7 +46,7 @@ def test_status_names_failure_to_bind_to_late_device(network, deployment, restri
 
 @pytest.mark.parametrize("worker_count", [1, 2])
 def test_robots_that_do_not_answer_arp_block_no_other_robot(
-    network, deployment, fleet, restrict_kernel, worker_count
+    network, deployment, fleet, restrict_kernel, worker_count, real_time
 ):
     def get_queued_byte_count():
         lines = network.gateway.run_script("ss -Huan sport = 7000").splitlines()
@@ -85,4 +85,4 @@ def test_robots_that_do_not_answer_arp_block_no_other_robot(
     deployment.exchange_datagrams()
     deployment.wait_for_lossless_stream()
     assert deployment.gateway.get_status()["socket_send_errors"] == 0
-    assert deployment.robot.get_status()["connections_established"] == 1
+    deployment.check_no_reconnect(real_time)

@@ -25,7 +25,8 @@ def find_incomplete_frames(source_stream, received_path):
     return sorted(index for index in indices if index < FRAME_COUNT)
 
 
-def test_path_death_loses_only_the_frames_in_flight(fleet, repository_root, monkeypatch):
+def test_path_death_loses_only_the_frames_in_flight(fleet, repository_root, monkeypatch,
+                                                    real_time):
     monkeypatch.setenv("MPDGRAM_BINARY", str(fleet.binary))
     script, directory = repository_root / "examples/video/compare.sh", fleet.directory / "video"
     first_port = fleet.allocate_address(port_count=6).rsplit(":", 1)[1]
@@ -36,9 +37,13 @@ def test_path_death_loses_only_the_frames_in_flight(fleet, repository_root, monk
     source_stream = subprocess.check_output(
         "ffmpeg -nostdin -loglevel error -i source.ts -c copy -f h264 -".split(), cwd=directory)
     # The 4 s outage covers 120 frames.
-    assert len(find_incomplete_frames(source_stream, directory / "plain.h264")) >= 110
+    plain_indices = find_incomplete_frames(source_stream, directory / "plain.h264")
+    real_time.check_count(120 - len(plain_indices), 10, "frames that escaped the outage",
+                          per_stall=120)
     indices = find_incomplete_frames(source_stream, directory / "mpdgram.h264")
-    assert all(index - indices[0] < MAX_INCOMPLETE_FRAME_COUNT for index in indices), indices
+    assert len(indices) < FRAME_COUNT
+    later_indices = [index for index in indices if index - indices[0] >= MAX_INCOMPLETE_FRAME_COUNT]
+    real_time.check_count(len(later_indices), 0, "frames lost later", per_stall=FRAME_COUNT)
     # Without feedback, an incomplete frame damages the pictures up to the next periodic keyframe.
     dependent_frames = {dependent for index in indices for dependent in
                         range(index, (index // KEYFRAME_INTERVAL + 1) * KEYFRAME_INTERVAL)}

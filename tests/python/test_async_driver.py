@@ -166,6 +166,7 @@ async def test_exception_in_event_handler_that_reached_block_allows_long_cleanup
 async def test_exception_in_event_handler_reaches_block_before_a_slow_abort_ends(pair, ending):
     is_cleanup_done, results = threading.Event(), []
     destroy = blocking_library.mpdgram_destroy
+    gc.collect()  # Endpoints of earlier tests must not be freed through the mock.
 
     def destroy_after_cleanup(pointer):
         is_done = is_cleanup_done.wait(10)
