@@ -107,11 +107,12 @@ std::string format_takeovers(const Json& report) {
                   format_count(takeovers.at("planned_moves")));
   for (const char* name : {"commands", "uplink"}) {
     const Json& flow = takeovers.at(name);
-    text +=
-        fmt::format("{:<14}{} of {} on time; longest gap p50 {}, max {} ms\n", name,
-                    format_percent(flow.at("on_time_ratio"), 3), format_count(flow.at("offered")),
-                    format_number(flow.at("longest_gap_ms").at("p50")),
-                    format_number(flow.at("longest_gap_ms").at("max")));
+    text += fmt::format(
+        "{:<14}{} of {} on time; latency p99 {} ms; longest gap p50 {}, max {} ms\n", name,
+        format_percent(flow.at("on_time_ratio"), 3), format_count(flow.at("offered")),
+        format_number(flow.at("latency_ms").at("p99")),
+        format_number(flow.at("longest_gap_ms").at("p50")),
+        format_number(flow.at("longest_gap_ms").at("max")));
   }
   return text;
 }

@@ -10,11 +10,17 @@ namespace mpdgram::checker {
 
 void TakeoverMetrics::Counts::add_datagrams(std::span<const TakeoverHistory::Datagram> datagrams,
                                             TimeSpan span, const scenario::Scenario& scenario) {
+  bool is_complete = true;
   for (const TakeoverHistory::Datagram& datagram : datagrams) {
     if (span.contains(datagram.offer_time) &&
         scenario.traffic[datagram.flow].peer == scenario::TrafficPeer::operator_station) {
       ++offered;
       delivered += datagram.is_received ? 1 : 0;
+      is_complete = datagram.is_received && (is_complete || datagram.starts_batch);
+      bursts += datagram.ends_batch ? 1 : 0;
+      complete_bursts += datagram.ends_batch && is_complete ? 1 : 0;
+      first_offer_time = std::min(first_offer_time, datagram.offer_time);
+      last_offer_time = std::max(last_offer_time, datagram.offer_time);
     }
   }
 }
@@ -56,15 +62,15 @@ void TakeoverMetrics::add_robot(const TakeoverHistory& history, const Lifecycle&
   const TimeSpan span{start_time, *lifecycle.get_traffic_start() + scenario.duration};
   metrics.unplanned_reset_count = std::ranges::count_if(
       history.unplanned_reset_times, [&](history::TrueTime time) { return span.contains(time); });
-  measure_gaps(history, start_time, metrics);
+  measure_deliveries(history, start_time, metrics);
   metrics.grant_count = std::ranges::count_if(
       history.grants, [](const auto& grant) { return grant.operator_index.has_value(); });
   metrics.planned_move_count = history.planned_move_times.size();
 }
 
 /// Commands count whoever sends them, and the uplink whoever reads it.
-void TakeoverMetrics::measure_gaps(const TakeoverHistory& history, history::TrueTime start_time,
-                                   RobotMetrics& metrics) {
+void TakeoverMetrics::measure_deliveries(const TakeoverHistory& history,
+                                         history::TrueTime start_time, RobotMetrics& metrics) {
   std::optional<history::TrueTime> command_time;
   std::optional<history::TrueTime> uplink_time;
   for (const auto& [time, receiver, record] : history.deliveries) {
@@ -77,24 +83,53 @@ void TakeoverMetrics::measure_gaps(const TakeoverHistory& history, history::True
     if (const auto previous_time = std::exchange(is_uplink ? uplink_time : command_time, time)) {
       longest_gap = std::max(longest_gap.value_or(Duration{}), time - *previous_time);
     }
+    if (const auto* const datagram = history.find_datagram(record.datagram)) {
+      (is_uplink ? uplink_latencies_ : command_latencies_).add_sample(time - datagram->offer_time);
+    }
   }
+  if (metrics.last_second.offered == 0) {
+    return;
+  }
+  // In a takeover that lasts until the end, a gap that never ends counts until the last offer.
+  const auto add_open_gap = [](const Counts& counts, std::optional<history::TrueTime> time,
+                               std::optional<Duration>& longest_gap) {
+    if (counts.offered > 0) {
+      longest_gap = std::max(longest_gap.value_or(Duration{}),
+                             counts.last_offer_time - time.value_or(counts.first_offer_time));
+    }
+  };
+  add_open_gap(metrics.commands, command_time, metrics.longest_command_gap);
+  add_open_gap(metrics.uplink, uplink_time, metrics.longest_uplink_gap);
 }
 
 void TakeoverMetrics::merge_with(const TakeoverMetrics& other) {
   robots_.insert(robots_.end(), other.robots_.begin(), other.robots_.end());
+  command_latencies_.merge_with(other.command_latencies_);
+  uplink_latencies_.merge_with(other.uplink_latencies_);
+}
+
+nlohmann::ordered_json TakeoverMetrics::describe_counts(Counts RobotMetrics::*member) const {
+  Counts sum;
+  std::vector<double> ratios;
+  for (const RobotMetrics& robot : robots_) {
+    const Counts& counts = robot.*member;
+    sum.offered += counts.offered;
+    sum.delivered += counts.delivered;
+    sum.bursts += counts.bursts;
+    sum.complete_bursts += counts.complete_bursts;
+    if (counts.offered > 0) {
+      ratios.push_back(compute_ratio(counts.delivered, counts.offered));
+    }
+  }
+  return {{"offered", sum.offered},
+          {"delivered", sum.delivered},
+          {"on_time_ratio", compute_ratio(sum.delivered, sum.offered)},
+          {"complete_burst_ratio", compute_ratio(sum.complete_bursts, sum.bursts)},
+          {"robot_on_time_ratio",
+           describe_quantiles(ratios, {{"min", 0}, {"p1", 0.01}, {"p50", 0.5}})}};
 }
 
 nlohmann::ordered_json TakeoverMetrics::describe() const {
-  const auto describe_counts = [this](Counts RobotMetrics::*member) {
-    Counts sum;
-    for (const RobotMetrics& robot : robots_) {
-      sum.offered += (robot.*member).offered;
-      sum.delivered += (robot.*member).delivered;
-    }
-    return nlohmann::ordered_json{{"offered", sum.offered},
-                                  {"delivered", sum.delivered},
-                                  {"on_time_ratio", compute_ratio(sum.delivered, sum.offered)}};
-  };
   const auto describe_gaps = [this](std::optional<Duration> RobotMetrics::*member) {
     std::vector<double> gaps;
     for (const RobotMetrics& robot : robots_) {
@@ -127,6 +162,8 @@ nlohmann::ordered_json TakeoverMetrics::describe() const {
                                 {"last_second", describe_counts(&RobotMetrics::last_second)}};
   result["commands"]["longest_gap_ms"] = describe_gaps(&RobotMetrics::longest_command_gap);
   result["uplink"]["longest_gap_ms"] = describe_gaps(&RobotMetrics::longest_uplink_gap);
+  result["commands"]["latency_ms"] = describe_latency(command_latencies_);
+  result["uplink"]["latency_ms"] = describe_latency(uplink_latencies_);
   return result;
 }
 

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "lab/checker/latency_histogram.h"
 #include "lab/checker/takeover_history.h"
 #include "lab/scenario/scenario.h"
 
@@ -26,6 +27,10 @@ class TakeoverMetrics {
 
     std::uint64_t offered = 0;
     std::uint64_t delivered = 0;
+    std::uint64_t bursts = 0;
+    std::uint64_t complete_bursts = 0;
+    history::TrueTime first_offer_time = history::kEndOfTime;
+    history::TrueTime last_offer_time = history::TrueTime::min();
   };
   struct RobotMetrics {
     Counts commands;
@@ -40,10 +45,14 @@ class TakeoverMetrics {
     std::size_t unplanned_reset_count = 0;
   };
 
-  static void measure_gaps(const TakeoverHistory& history, history::TrueTime start_time,
-                           RobotMetrics& metrics);
+  /// Measures the latencies and gaps. `metrics` must already have its counts.
+  void measure_deliveries(const TakeoverHistory& history, history::TrueTime start_time,
+                          RobotMetrics& metrics);
+  [[nodiscard]] nlohmann::ordered_json describe_counts(Counts RobotMetrics::*member) const;
 
   std::vector<RobotMetrics> robots_;
+  LatencyHistogram command_latencies_;
+  LatencyHistogram uplink_latencies_;
 };
 
 }  // namespace mpdgram::checker

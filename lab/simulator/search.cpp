@@ -10,8 +10,8 @@
 
 #include "lab/scenario/loader.h"
 #include "lab/simulator/capacity_scenario.h"
-#include "lab/simulator/scenario_generator.h"
 #include "lab/simulator/simulator.h"
+#include "lab/simulator/zone_scenario.h"
 #include "runtime/io/parallel.h"
 
 namespace mpdgram::simulator {
@@ -98,6 +98,33 @@ Result<Json> simulate_with_control(const scenario::Scenario& scenario,
   return report;
 }
 
+SearchResult evaluate_scenario(std::uint64_t seed, const GeneratedScenario& generated) {
+  const Result<Json> report = scenario::parse_scenario(generated.text, "generated.toml")
+                                  .and_then([&](const auto& scenario) {
+                                    return simulate_with_control(scenario, generated);
+                                  });
+  if (!report) {
+    return {.seed = seed, .failure = report.error().message};
+  }
+  SearchResult result{.seed = seed,
+                      .datagrams = read_counts(*report),
+                      .failure = describe_failure(*report, generated)};
+  const auto get_algorithms = [](const TransportPolicy& policy) {
+    return std::tuple{policy.scheduler, policy.congestion, policy.reorder};
+  };
+  if (get_algorithms(generated.policy) == get_algorithms({})) {
+    result.steady = read_counts(report->at("promise").at("steady"));
+    result.failover = read_counts(report->at("promise").at("failover"));
+  }
+  if (result.failure.empty()) {
+    result.failure = check_on_time_ratio("steady", result.steady);
+  }
+  if (result.failure.empty() && generated.fitting_ratio) {
+    result.failure = check_capacity_use(*report, *generated.fitting_ratio);
+  }
+  return result;
+}
+
 }  // namespace
 
 std::string check_recovery(const Json& report) {
@@ -135,40 +162,21 @@ std::string check_on_time_ratio(std::string_view phase_name, const DeliveryCount
                      counts.delivered, counts.offered);
 }
 
+GeneratedScenario generate_search_scenario(const SearchOptions& options, std::uint64_t seed) {
+  return options.has_zones ? generate_zone_scenario(seed)
+                           : generate_scenario(seed, options.has_operators);
+}
+
 SearchResult simulate_generated_scenario(std::uint64_t seed, bool has_operators) {
-  const GeneratedScenario generated = generate_scenario(seed, has_operators);
-  const Result<Json> report = scenario::parse_scenario(generated.text, "generated.toml")
-                                  .and_then([&](const auto& scenario) {
-                                    return simulate_with_control(scenario, generated);
-                                  });
-  if (!report) {
-    return {.seed = seed, .failure = report.error().message};
-  }
-  SearchResult result{.seed = seed,
-                      .datagrams = read_counts(*report),
-                      .failure = describe_failure(*report, generated)};
-  const auto get_algorithms = [](const TransportPolicy& policy) {
-    return std::tuple{policy.scheduler, policy.congestion, policy.reorder};
-  };
-  if (get_algorithms(generated.policy) == get_algorithms({})) {
-    result.steady = read_counts(report->at("promise").at("steady"));
-    result.failover = read_counts(report->at("promise").at("failover"));
-  }
-  if (result.failure.empty()) {
-    result.failure = check_on_time_ratio("steady", result.steady);
-  }
-  if (result.failure.empty() && generated.fitting_ratio) {
-    result.failure = check_capacity_use(*report, *generated.fitting_ratio);
-  }
-  return result;
+  return evaluate_scenario(seed, generate_scenario(seed, has_operators));
 }
 
 void search_scenarios(const SearchOptions& options,
                       const std::function<void(const SearchResult&)>& handle_result) {
   std::mutex result_mutex;
   const auto run_scenario = [&](std::size_t index) {
-    const SearchResult result =
-        simulate_generated_scenario(options.first_seed + index, options.has_operators);
+    const std::uint64_t seed = options.first_seed + index;
+    const SearchResult result = evaluate_scenario(seed, generate_search_scenario(options, seed));
     const std::scoped_lock lock{result_mutex};
     handle_result(result);
   };

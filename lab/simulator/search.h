@@ -8,6 +8,8 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "lab/simulator/scenario_generator.h"
+
 namespace mpdgram::simulator {
 
 struct DeliveryCounts {
@@ -37,7 +39,11 @@ struct SearchOptions {
   std::uint64_t scenario_count = 1000;
   std::size_t thread_count = 0;  ///< 0: one per processor.
   bool has_operators = false;
+  bool has_zones = false;  ///< Replaces `has_operators`.
 };
+
+[[nodiscard]] GeneratedScenario generate_search_scenario(const SearchOptions& options,
+                                                         std::uint64_t seed);
 
 /// Describes how `counts`, of the phase `phase_name`, are below 99% by more than chance explains.
 /// Returns an empty string if they are not.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/duration_math.h"
+#include "core/handshake/handshake_packets.h"
 #include "lab/emulation/virtual_address.h"
 #include "runtime/driver/path_binder.h"
 #include "runtime/driver/worker_sockets.h"
@@ -19,6 +20,15 @@ constexpr std::size_t kPacketMemorySize = 2304;
 /// The processing time of one round of reading, and the cost of a discard in packets.
 constexpr double kReadSeconds = 0.005;
 constexpr double kDiscardCost = 0.25;
+/// What a real worker spends on a key exchange (journal/handshake-admission.md).
+constexpr Duration kHandshakeDuration = std::chrono::microseconds{220};
+
+/// Returns true if a gateway has done a key exchange to send `bytes`.
+bool is_handshake_answer(std::span<const std::byte> bytes) {
+  const std::optional<wire::PacketView> view = wire::parse_packet(bytes);
+  return view && !wire::has_datagram(view->header.type) &&
+         (handshake::decode_response(*view) || handshake::decode_rejection(*view));
+}
 
 }  // namespace
 
@@ -143,6 +153,9 @@ void SimulatedDriver::send_packet(const Transmit& transmit) {
   if (flow) {
     charge_processor(1);
     const auto bytes = std::span{shard_.packet_buffer}.first(transmit.size);
+    if (conditions_.capacity_pps != emulation::kUnlimitedRate && is_handshake_answer(bytes)) {
+      charge_processor(to_seconds(kHandshakeDuration) * conditions_.capacity_pps);
+    }
     shard_.wire_tap.observe_packet(flow->robot, process_.role, bytes);
     if (!loss_stream_.draw_bernoulli(conditions_.loss_ratio.down)) {
       shard_.network.send(TimePoint{shard_.now}, *flow, bytes);

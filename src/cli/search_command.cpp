@@ -20,7 +20,7 @@ int run_search(const SearchArguments& arguments) {
   constexpr std::uint64_t kProgressInterval = 1000;
   const simulator::SearchOptions& options = arguments.options;
   if (arguments.is_print_only) {
-    fmt::print("{}", simulator::generate_scenario(options.first_seed, options.has_operators).text);
+    fmt::print("{}", simulator::generate_search_scenario(options, options.first_seed).text);
     return kExitSuccess;
   }
   simulator::SearchResult total;
@@ -54,7 +54,7 @@ int run_search(const SearchArguments& arguments) {
     }
     return failure.empty() ? kExitSuccess : report_error({failure}, kExitFailure);
   }
-  fmt::print("{}", simulator::generate_scenario(*failed_seeds.begin(), options.has_operators).text);
+  fmt::print("{}", simulator::generate_search_scenario(options, *failed_seeds.begin()).text);
   return kExitFailure;
 }
 
@@ -76,6 +76,9 @@ void add_search_command(CLI::App& app, int& exit_status) {
       ->check(CLI::Range(std::size_t{1}, simulator::kMaxSimulatorThreads).description(""));
   command->add_flag("--operators", options.has_operators,
                     "Search scenarios with operators and supervisors");
+  command
+      ->add_flag("--zones", options.has_zones, "Search scenarios in which zones and regions fail")
+      ->excludes("--operators");
   command->add_flag("--print", arguments->is_print_only, "Only print the scenario of --seed");
   command->footer(
       "Each failure is listed on standard error. The failing scenario with the lowest seed goes "

@@ -26,5 +26,47 @@ TEST(ZoneTest, DelayAppliesToEachLegOfItsOwnGateways) {
   }
 }
 
+constexpr std::string_view kDrivenRobot = R"(
+  duration_s = 6
+  path = [{name = "a", delay_ms = 10}]
+  operator = [{name = "driver", delay_ms = 5}]
+  zone = [{name = "z", gateways = [0, 1], delay_ms = 7}]
+  traffic = [{direction = "down", peer = "operator", rate_pps = 50, size_bytes = 100},
+             {peer = "operator", rate_pps = 200, burst = 10}])";
+
+TEST(ZoneTest, TakeoverPaysTheDelayOnBothLegs) {
+  const Report report = simulate_parts({kDrivenRobot});
+  EXPECT_NEAR(report.get_number("/takeovers/commands/latency_ms/p50"), 29, 0.5);
+  EXPECT_NEAR(report.get_number("/takeovers/uplink/latency_ms/p50"), 29, 0.5);
+  EXPECT_EQ(report.get_number("/takeovers/uplink/complete_burst_ratio"), 1);
+  EXPECT_EQ(report.get_number("/takeovers/uplink/robot_on_time_ratio/p1"), 1);
+}
+
+TEST(ZoneTest, ReportCountsIncompleteFramesOfATakeover) {
+  const Report report =
+      simulate_parts({kDrivenRobot, R"(event = [{at_s = 1, path = "a", loss_percent = 3}])"});
+  EXPECT_NEAR(report.get_number("/takeovers/uplink/complete_burst_ratio"), std::pow(0.97, 10),
+              0.12);
+}
+
+TEST(ZoneTest, ReportHasTheGapThatNeverEnds) {
+  const Report report =
+      simulate_parts({kDrivenRobot, R"(event = [{at_s = 4, gateway = 0, action = "kill"}])"});
+  EXPECT_NEAR(report.get_number("/takeovers/commands/longest_gap_ms/max"), 2000, 100);
+  EXPECT_NEAR(report.get_number("/takeovers/uplink/longest_gap_ms/max"), 2000, 100);
+}
+
+TEST(ZoneTest, HandshakesTakeTheProcessorOfALimitedGateway) {
+  // Without their cost, the 100 handshakes would delay no datagram by over 0.02 ms.
+  const Report report = simulate_parts({R"(
+    duration_s = 4
+    robots = 101
+    gateway_capacity_pps = 1e7
+    path = [{name = "a", delay_ms = 10}]
+    group = [{robots = [1, 101], start_s = 3}]
+    traffic = [{robots = [0, 1], rate_pps = 1000, size_bytes = 100}])"});
+  EXPECT_GT(report.get_number("/latency_ms/max") - report.get_number("/latency_ms/p50"), 0.2);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator
