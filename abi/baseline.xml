@@ -18,6 +18,7 @@
     <elf-symbol name='mpdgram_gateway_set_gateway_list_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_gateway_set_profile_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_gateway_set_robots_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_gateway_set_signed_list_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_gateway_set_weight_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_generate_private_key_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_get_congestion_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -452,7 +453,7 @@
         <var-decl name='address' type-id='80f4b756' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_gateway_config' size-in-bits='896' is-struct='yes' visibility='default' id='a92cab21'>
+    <class-decl name='mpdgram_gateway_config' size-in-bits='1088' is-struct='yes' visibility='default' id='a92cab21'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
       </data-member>
@@ -494,6 +495,15 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='832'>
         <var-decl name='log_retention_s' type-id='9da381c4' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='896'>
+        <var-decl name='authorities' type-id='e8ba334a' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='960'>
+        <var-decl name='authority_count' type-id='b59d7dce' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='1024'>
+        <var-decl name='fleet_name' type-id='80f4b756' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_gateway_list' size-in-bits='448' is-struct='yes' visibility='default' id='ccf5d32b'>
@@ -679,7 +689,7 @@
         <var-decl name='bytes' type-id='d0f1c0cb' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_robot_config' size-in-bits='704' is-struct='yes' visibility='default' id='e60d8b57'>
+    <class-decl name='mpdgram_robot_config' size-in-bits='896' is-struct='yes' visibility='default' id='e60d8b57'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
       </data-member>
@@ -712,6 +722,15 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='640'>
         <var-decl name='gateway_size' type-id='b59d7dce' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='704'>
+        <var-decl name='authorities' type-id='e8ba334a' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='768'>
+        <var-decl name='authority_count' type-id='b59d7dce' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='832'>
+        <var-decl name='fleet_name' type-id='80f4b756' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_send_options' size-in-bits='384' is-struct='yes' visibility='default' id='5d1f82e7'>
@@ -977,6 +996,7 @@
     <pointer-type-def type-id='f5894dea' size-in-bits='64' id='14ea738c'/>
     <pointer-type-def type-id='28df45d0' size-in-bits='64' id='da1badca'/>
     <pointer-type-def type-id='d98337ab' size-in-bits='64' id='d2f87eb7'/>
+    <pointer-type-def type-id='49fd34bc' size-in-bits='64' id='62ca7fde'/>
     <pointer-type-def type-id='a0fe8b80' size-in-bits='64' id='27443dba'/>
     <pointer-type-def type-id='8b0e7092' size-in-bits='64' id='dac647dc'/>
     <pointer-type-def type-id='8b0e7093' size-in-bits='64' id='dac647dd'/>
@@ -1016,6 +1036,7 @@
     <var-decl name='mpdgram_gateway_set_gateway_list_MPDGRAM_2' type-id='84bad4f8' mangled-name='mpdgram_gateway_set_gateway_list_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_set_gateway_list_MPDGRAM_2'/>
     <var-decl name='mpdgram_gateway_set_profile_MPDGRAM_2' type-id='2d5b6c0f' mangled-name='mpdgram_gateway_set_profile_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_set_profile_MPDGRAM_2'/>
     <var-decl name='mpdgram_gateway_set_robots_MPDGRAM_2' type-id='5c2d84af' mangled-name='mpdgram_gateway_set_robots_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_set_robots_MPDGRAM_2'/>
+    <var-decl name='mpdgram_gateway_set_signed_list_MPDGRAM_2' type-id='62ca7fde' mangled-name='mpdgram_gateway_set_signed_list_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_set_signed_list_MPDGRAM_2'/>
     <var-decl name='mpdgram_gateway_set_weight_MPDGRAM_2' type-id='2d5b6c0f' mangled-name='mpdgram_gateway_set_weight_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_set_weight_MPDGRAM_2'/>
     <var-decl name='mpdgram_generate_private_key_MPDGRAM_2' type-id='008e56d3' mangled-name='mpdgram_generate_private_key_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_generate_private_key_MPDGRAM_2'/>
     <var-decl name='mpdgram_get_congestion_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_congestion_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_congestion_name_MPDGRAM_2'/>
@@ -1283,6 +1304,11 @@
     </function-type>
     <function-type size-in-bits='64' id='d98337ab'>
       <parameter type-id='2d0147d9'/>
+      <return type-id='1ff8fdff'/>
+    </function-type>
+    <function-type size-in-bits='64' id='49fd34bc'>
+      <parameter type-id='2d0147d9'/>
+      <parameter type-id='80f4b756'/>
       <return type-id='1ff8fdff'/>
     </function-type>
     <function-type size-in-bits='64' id='a0fe8b80'>

@@ -1,5 +1,7 @@
 # Learning the gateway list
 
+Releases 0.2.0 to 0.4.0 decided by votes, as described here. [Signed lists](signed-gateway-list.md) have replaced that.
+
 ## Problem
 
 A robot knew only the gateways of its configuration. With 120 robots, a fourth gateway received none, and a
@@ -81,7 +83,7 @@ and a rate limit per gateway, which only makes the displacement less likely.
 ## Generations
 
 The twice-patched rule failed in six more ways (`bugs/A11-one-key-controls-robot.md`). A random search over the invariants in
-docs/guide/membership.md found a violation in 115 of 200 seeds, so the rule was replaced, along with the queue and the periodic standby above.
+the guide of that time found a violation in 115 of 200 seeds, so the rule was replaced, along with the queue and the periodic standby above.
 
 | Problem | Rejected | Chosen |
 | --- | --- | --- |

@@ -118,8 +118,9 @@ groups:
           summary: The gateway does not answer scrapes.
 
       # The balance gives an empty gateway some of another one's robots of weight 1 in half a
-      # minute. Whatever its weight, a robot queries each gateway's list every 5 minutes, which
-      # counts if the answers arrive.
+      # minute. Whatever their weights, the robots also query the gateways' lists in turn, which
+      # counts if the answers arrive. Each robot reaches 30 gateways in 10 minutes, so more
+      # gateways need as many robots.
       - alert: MpdgramGatewayUnreachable
         expr: >
           up{job="mpdgram"} == 1
@@ -132,7 +133,8 @@ groups:
               unless on (robot) (mpdgram_robot_weight or mpdgram_robot_driven)) >= 2
            or mpdgram_info and on (wire_version) count by (wire_version)
              (robot_instance:mpdgram_online
-              and on (robot) robot:mpdgram_online offset 10m) >= 2
+              and on (robot) robot:mpdgram_online offset 10m)
+             >= scalar(clamp_min(count(up{job="mpdgram"}) > 30, 2) or vector(2))
            and on (instance) changes(mpdgram_list_queries_total[10m]) == 0
            and on (instance) mpdgram_list_queries_total offset 10m)
         for: 3m

@@ -37,6 +37,11 @@ struct GatewayConfig {
   /// Set it to debug the protocol. Empty by default, because the file grows with the traffic and
   /// each packet costs an extra copy (journal/gateway-cpu.md has the budget per packet).
   std::filesystem::path capture_file;
+  /// The keys that may sign the fleet's gateway list (`mpdgram keygen --authority`). A key can
+  /// revoke those before it. Gateway::set_gateway_list needs one.
+  std::vector<PublicKey> authorities;
+  /// Must equal the `fleet` line of that list. Only fleets that share an authority need one.
+  std::string fleet_name;
 };
 
 /// Accepts connections from authorized robots, one per robot.
@@ -58,9 +63,10 @@ class Gateway : public Endpoint {
   /// Replaces the authorized robots, and resets the connections of those that are not listed.
   /// A list with a repeated name or key is an error and changes nothing.
   [[nodiscard]] virtual Result<void> set_robots(const std::vector<Peer>& robots) = 0;
-  /// Publishes `list` to the robots. Fails unless it is valid, and newer than or equal to the
-  /// previous one. Each worker needs the call.
-  [[nodiscard]] virtual Result<void> set_gateway_list(const GatewayList& list) = 0;
+  /// Publishes the list in `signed_text`, the content of a file that `mpdgram sign` has signed.
+  /// Fails unless it is the fleet's, and newer than or equal to the previous one. Each worker needs
+  /// the call.
+  [[nodiscard]] virtual Result<void> set_gateway_list(std::string_view signed_text) = 0;
 };
 
 [[nodiscard]] Result<std::unique_ptr<Gateway>> open_gateway(const GatewayConfig& config);

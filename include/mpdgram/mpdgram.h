@@ -134,7 +134,10 @@ mpdgram_status mpdgram_gateway_set_weight(mpdgram_endpoint* gateway, mpdgram_pee
 /// Replaces the authorized robots, and resets the connections of those that are not listed.
 mpdgram_status mpdgram_gateway_set_robots(mpdgram_endpoint* gateway, const mpdgram_peer* robots,
                                           size_t robot_count);
-/// Publishes `list` to the robots. Each worker needs the call.
+/// Publishes a gateway list to the robots. `signed_text` is the content of a file that `mpdgram
+/// sign` has signed with a key of the configuration's `authorities`. Each worker needs the call.
+mpdgram_status mpdgram_gateway_set_signed_list(mpdgram_endpoint* gateway, const char* signed_text);
+/// Always fails, because robots accept only signed lists. Use mpdgram_gateway_set_signed_list.
 mpdgram_status mpdgram_gateway_set_gateway_list(mpdgram_endpoint* gateway,
                                                 const mpdgram_gateway_list* list);
 

@@ -193,6 +193,7 @@ typedef struct mpdgram_gateway_address {
   const char* address;  ///< "HOST:PORT".
 } mpdgram_gateway_address;
 
+/// Only for mpdgram_gateway_set_gateway_list, which always fails.
 typedef struct mpdgram_gateway_list {
   size_t struct_size;
   uint64_t version;  ///< Not 0, and greater after each change.
@@ -235,11 +236,15 @@ typedef struct mpdgram_robot_config {
   const char* capture_file;      ///< A pcap file for every packet. Null: no capture.
   int64_t log_retention_s;       ///< Optional: the age at which log segments are deleted.
   size_t gateway_size;           ///< The size of an element of `gateways`.
+  /// The keys that may sign the fleet's gateway list. A key can revoke those before it.
+  const mpdgram_public_key* authorities;
+  size_t authority_count;
+  const char* fleet_name;  ///< The `fleet` line of that list. Null: it has none.
 } mpdgram_robot_config;
 #define MPDGRAM_ROBOT_CONFIG_INIT                                                          \
   {                                                                                        \
     sizeof(mpdgram_robot_config), NULL, NULL, NULL, 0, NULL, 0, NULL, NULL, MPDGRAM_UNSET, \
-        sizeof(mpdgram_gateway_address)                                                    \
+        sizeof(mpdgram_gateway_address), NULL, 0, NULL                                     \
   }
 
 typedef struct mpdgram_gateway_config {
@@ -258,11 +263,15 @@ typedef struct mpdgram_gateway_config {
   const mpdgram_policy* policy;  ///< Null: the defaults.
   const char* capture_file;      ///< A pcap file for every packet. Null: no capture.
   int64_t log_retention_s;       ///< Optional: the age at which log segments are deleted.
+  /// The keys that may sign the fleet's gateway list. A key can revoke those before it.
+  const mpdgram_public_key* authorities;
+  size_t authority_count;
+  const char* fleet_name;  ///< The `fleet` line of that list. Null: it has none.
 } mpdgram_gateway_config;
-#define MPDGRAM_GATEWAY_CONFIG_INIT                                              \
-  {                                                                              \
-    sizeof(mpdgram_gateway_config), NULL, NULL, 0, NULL, NULL, NULL, 0, NULL, 0, \
-        MPDGRAM_DEFAULT_MAX_CONNECTIONS, NULL, NULL, MPDGRAM_UNSET               \
+#define MPDGRAM_GATEWAY_CONFIG_INIT                                               \
+  {                                                                               \
+    sizeof(mpdgram_gateway_config), NULL, NULL, 0, NULL, NULL, NULL, 0, NULL, 0,  \
+        MPDGRAM_DEFAULT_MAX_CONNECTIONS, NULL, NULL, MPDGRAM_UNSET, NULL, 0, NULL \
   }
 
 typedef struct mpdgram_client_config {

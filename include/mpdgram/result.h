@@ -27,6 +27,7 @@ struct Error {
   /// For a person: names the cause, and the file and line if any.
   std::string message;
   ErrorCode code = ErrorCode::system;
+  friend bool operator==(const Error&, const Error&) = default;
 };
 
 template <typename Value, typename Failure = Error>

@@ -37,7 +37,7 @@ struct RobotConfig {
   PrivateKey private_key;
   /// Holds the logs and the epoch counter. Created if missing.
   std::filesystem::path state_directory;
-  /// The robot learns further gateways from these, and keeps them in `state_directory`.
+  /// With `authorities`, the robot learns further gateways, and keeps them in `state_directory`.
   std::vector<GatewayAddress> gateways;
   std::vector<PathConfig> paths;
   TransportPolicy policy;
@@ -49,6 +49,11 @@ struct RobotConfig {
   /// Set it to debug the protocol. Empty by default, because the file grows with the traffic and
   /// each packet costs an extra copy (journal/gateway-cpu.md has the budget per packet).
   std::filesystem::path capture_file;
+  /// The keys that may sign the fleet's gateway list (`mpdgram keygen --authority`). A key can
+  /// revoke those before it. Without any, the robot learns no list.
+  std::vector<PublicKey> authorities;
+  /// Must equal the `fleet` line of that list. Only fleets that share an authority need one.
+  std::string fleet_name;
 };
 
 /// Keeps one connection to one of its gateways, and reconnects after every reset.

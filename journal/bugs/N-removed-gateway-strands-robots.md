@@ -1,4 +1,4 @@
-# A removed gateway that runs again can strand robots (open)
+# A removed gateway that runs again can strand robots
 
 ## Found by
 
@@ -41,3 +41,7 @@ Only a witness that the thief lacks separates the histories: a second gateway wi
 
 `DisputedMoveTest` runs both histories on real cores. `ThiefNeedsAnotherInterceptionAfterDispute` passes, and `RobotReturnsToMovedGatewayAfterRemovedOneStops`
 is expected to fail, like `RemovedGatewayWithOldListDoesNotEraseAddressOfTheOther`. The attempt reversed all three results.
+
+## Fix
+
+[Signed lists](../signed-gateway-list.md). The two histories now differ in who has signed list 2, and `DisputedMoveTest` runs both.

@@ -274,7 +274,8 @@ ListChange read_list_change(TableReader& table, const Scenario& scenario) {
       .publisher = table.read_count("gateway", 0, last_gateway),
       .version = table.require_value("version", table.read_count("version", 1, UINT32_MAX)),
       .members = table.read_indexes("members", last_gateway),
-      .revoked = table.read_indexes("revoked", last_gateway)};
+      .revoked = table.read_indexes("revoked", last_gateway),
+      .is_forged = table.read_boolean("forged").value_or(false)};
   if (!scenario.list_changes.empty() && change.at < scenario.list_changes.back().at) {
     table.reject_key("at_s", "must not precede that of the previous [[gateway_list]]");
   }

@@ -212,6 +212,7 @@ struct ListChange {
   std::uint64_t version = 0;
   std::vector<std::uint32_t> members;
   std::vector<std::uint32_t> revoked;
+  bool is_forged = false;  ///< Whether a key other than the fleet's authority signs it.
 };
 
 struct Scenario {

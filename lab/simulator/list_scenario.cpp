@@ -32,6 +32,7 @@ std::string generate_list_changes(std::uint64_t seed, std::uint32_t gateway_coun
       });
       if (writer.draw_chance(0.5)) {
         writer.write_number("gateway", writer.draw_count(0, gateway_count - 1));
+        writer.write_line(fmt::format("forged = {}", writer.draw_chance(0.5)));
       }
     }
     writer.write_line(fmt::format("members = [{}]", fmt::join(members, ", ")));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.h"
 #include "lab/application/fleet_identity.h"
 #include "lab/application/keyed_draw.h"
 #include "runtime/driver/worker_sockets.h"
@@ -15,6 +16,11 @@ constexpr Duration kMinStallDuration = std::chrono::milliseconds{100};
 
 using scenario::ProcessAction;
 using scenario::ProcessActionKind;
+
+/// Returns the key that signs a scenario's gateway lists, or its forged ones.
+crypto::SigningKey make_authority_key(bool is_forged) {
+  return {{{is_forged ? std::byte{2} : std::byte{1}}}};
+}
 
 }  // namespace
 
@@ -109,15 +115,17 @@ void SimulatedHost::publish_due_lists() {
   if (latest_change == nullptr) {
     return;
   }
-  GatewayList list{.version = latest_change->version};
+  membership::GatewayList list{.version = latest_change->version};
   for (const std::uint32_t gateway : latest_change->members) {
-    list.gateways.push_back(fleet_.get_list_entry(gateway));
+    list.entries.push_back({fleet_.get_list_entry(gateway)});
   }
   for (const std::uint32_t gateway : latest_change->revoked) {
     list.revoked_keys.push_back(fleet_.gateways[gateway].public_key);
   }
+  const membership::SignedList signed_list =
+      get_or_throw(membership::sign_list(list, make_authority_key(latest_change->is_forged)));
   for (SimulatedWorker& worker : workers_) {
-    worker.publish_list(list);
+    worker.publish_list(signed_list);
   }
 }
 
@@ -126,9 +134,10 @@ void SimulatedHost::open_membership() {
   for (std::uint32_t gateway = 0; gateway < gateways.size(); ++gateway) {
     gateways[gateway] = fleet_.get_list_entry(gateway);
   }
-  const PrivateKey key = application::derive_test_key(fleet_.scenario.seed, id_.role, id_.index);
   membership_ = std::make_shared<membership::Membership>(
-      derive_public_key(key), gateways, membership_ ? membership_->format_text() : "");
+      gateways,
+      membership::FleetIdentity{{crypto::derive_verifying_key(make_authority_key(false))}},
+      membership_ ? membership_->format_text() : "");
 }
 
 void SimulatedHost::handle_arrival(emulation::Packet& packet) {

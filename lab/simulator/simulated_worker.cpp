@@ -63,7 +63,7 @@ SimulatedWorker::SimulatedWorker(history::ProcessId id, const WorkerEnvironment&
   }
 }
 
-void SimulatedWorker::publish_list(const GatewayList& list) {
+void SimulatedWorker::publish_list(const membership::SignedList& list) {
   gateway_core_->publish_gateway_list(driver_->get_time(), list);
   wake_up();
 }

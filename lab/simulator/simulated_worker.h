@@ -80,7 +80,7 @@ class SimulatedWorker {
   /// Makes the next call of run_if_due run the application.
   void wake_up() { wake_time_ = is_finished_ ? history::kEndOfTime : shard_.now; }
   /// The worker must be a gateway's.
-  void publish_list(const GatewayList& list);
+  void publish_list(const membership::SignedList& list);
   /// Closes the endpoint at the next run. The worker finishes when that is complete.
   void start_drain();
   /// Runs the application once if its wake time has come, and finishes it at `end_time`. Throws

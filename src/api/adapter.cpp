@@ -215,8 +215,10 @@ class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCor
 class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::GatewayCore> {
  public:
   GatewayAdapter(gateway::GatewayCore& core, const SocketAddress& listen_address,
-                 std::unique_ptr<driver::Driver> driver)
-      : EndpointAdapter(core, std::move(driver)), listen_address_(listen_address) {}
+                 std::unique_ptr<driver::Driver> driver, membership::FleetIdentity fleet)
+      : EndpointAdapter(core, std::move(driver)),
+        listen_address_(listen_address),
+        fleet_(std::move(fleet)) {}
 
   SendResult send_batch(PeerId robot, Batch batch, const SendOptions& options) override {
     return flush_after(get_core().send_batch(get_time(), robot, batch, options));
@@ -265,9 +267,13 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   Result<void> set_weight(PeerId robot, unsigned weight) override {
     return flush_after(get_core().set_weight(get_time(), robot, weight));
   }
-  Result<void> set_gateway_list(const GatewayList& list) override {
-    return membership::validate_successor(list, gateway_list_).map([&] {
-      gateway_list_ = list;
+  Result<void> set_gateway_list(std::string_view signed_text) override {
+    return membership::parse_signed_list(signed_text, "gateway list")
+        .and_then([&](const membership::SignedList& list) { return publish_gateway_list(list); });
+  }
+  Result<void> publish_gateway_list(const membership::SignedList& list) override {
+    return fleet_.check_successor(list, gateway_list_id_).map([&] {
+      gateway_list_id_ = list.id;
       get_core().publish_gateway_list(get_time(), list);
       flush();
     });
@@ -303,7 +309,8 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
 
  private:
   SocketAddress listen_address_;
-  GatewayList gateway_list_;
+  membership::FleetIdentity fleet_;
+  wire::GatewayListId gateway_list_id_;
 };
 
 }  // namespace
@@ -316,8 +323,10 @@ std::unique_ptr<InternalRobot> make_robot_adapter(robot::RobotCore& core,
 
 std::unique_ptr<InternalGateway> make_gateway_adapter(gateway::GatewayCore& core,
                                                       const SocketAddress& listen_address,
-                                                      std::unique_ptr<driver::Driver> driver) {
-  return std::make_unique<GatewayAdapter>(core, listen_address, std::move(driver));
+                                                      std::unique_ptr<driver::Driver> driver,
+                                                      membership::FleetIdentity fleet) {
+  return std::make_unique<GatewayAdapter>(core, listen_address, std::move(driver),
+                                          std::move(fleet));
 }
 
 }  // namespace mpdgram::api

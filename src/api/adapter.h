@@ -9,6 +9,7 @@
 
 #include "api/internal_endpoint.h"
 #include "core/gateway/gateway_core.h"
+#include "core/membership/fleet_identity.h"
 #include "core/robot/robot_core.h"
 #include "runtime/driver/driver.h"
 #include "runtime/paths/path_registry.h"
@@ -20,6 +21,6 @@ namespace mpdgram::api {
 
 [[nodiscard]] std::unique_ptr<InternalGateway> make_gateway_adapter(
     gateway::GatewayCore& core, const SocketAddress& listen_address,
-    std::unique_ptr<driver::Driver> driver);
+    std::unique_ptr<driver::Driver> driver, membership::FleetIdentity fleet = {});
 
 }  // namespace mpdgram::api

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/error.h"
+#include "core/membership/fleet_identity.h"
 #include "mpdgram/clock.h"
 
 namespace mpdgram::api {
@@ -25,6 +26,12 @@ template <typename Config>
                       kMaxStatedClockError.count());
   }
   return {};
+}
+
+/// Checks what the cores do not of a RobotConfig or a GatewayConfig.
+template <typename Config>
+[[nodiscard]] Result<void> validate_endpoint_config(const Config& config) {
+  return check_all(validate_durations(config), membership::get_fleet_identity(config).validate());
 }
 
 /// Returns `config` with a `state_directory` that stays valid if the application changes its

@@ -14,6 +14,7 @@
 #include "core/endpoint/read_result.h"
 #include "core/gateway/peer_changes.h"
 #include "core/gateway/service_states.h"
+#include "core/membership/signed_list.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
 
@@ -80,6 +81,8 @@ class InternalRobot : public InternalEndpoint<Robot> {
 
 class InternalGateway : public InternalEndpoint<Gateway> {
  public:
+  /// Like set_gateway_list, for a list that is already parsed.
+  [[nodiscard]] virtual Result<void> publish_gateway_list(const membership::SignedList& list) = 0;
   /// Returns true if `robot` has a standby connection here, and its own gateway is silent.
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
   /// Returns false once `robot` has stated that it receives on no previous connection.

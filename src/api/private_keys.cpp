@@ -1,10 +1,11 @@
-// The functions of mpdgram/keys.h that need the operating system.
+// The functions of mpdgram/keys.h that need the operating system, and those of authority_keys.h.
 
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <cerrno>
 
+#include "api/authority_keys.h"
 #include "base/error.h"
 #include "core/crypto/key_pair.h"
 #include "core/crypto/key_text.h"
@@ -18,7 +19,9 @@ namespace {
 
 constexpr std::size_t kMaxKeyFileSize = 4096;
 
-Result<PrivateKey> parse_private_key_file(const std::string& file_name, std::string_view text) {
+/// `prefix` selects the kind of key.
+Result<PrivateKey> parse_private_key_file(const std::string& file_name, std::string_view text,
+                                          std::string_view prefix) {
   const auto lines = split_content_lines(text);
   if (lines.empty()) {
     return make_error(ErrorCode::invalid_key,
@@ -31,11 +34,19 @@ Result<PrivateKey> parse_private_key_file(const std::string& file_name, std::str
                       "{}:{}: expected a private key, but found a public key", file_name,
                       line_number);
   }
-  if (!line.starts_with(kPrivateKeyPrefix) ||
-      !crypto::decode_key(line.substr(kPrivateKeyPrefix.size()), key.bytes)) {
+  if (line.starts_with(kPrivateKeyPrefix) &&
+      line.starts_with(kAuthorityKeyPrefix) != (prefix == kAuthorityKeyPrefix)) {
+    return make_error(
+        ErrorCode::invalid_key, "{}:{}: {}", file_name, line_number,
+        prefix == kAuthorityKeyPrefix
+            ? "expected an authority key, from 'mpdgram keygen --authority', but found an "
+              "endpoint's key"
+            : "expected an endpoint's key, but found an authority key, which must stay offline");
+  }
+  if (!line.starts_with(prefix) || !crypto::decode_key(line.substr(prefix.size()), key.bytes)) {
     return make_error(ErrorCode::invalid_key,
                       "{}:{}: invalid private key: expected '{}' and {} characters of base64",
-                      file_name, line_number, kPrivateKeyPrefix, crypto::kKeyTextSize);
+                      file_name, line_number, prefix, crypto::kKeyTextSize);
   }
   if (lines.size() > 1) {
     return make_error(ErrorCode::invalid_key, "{}:{}: unexpected text after the private key",
@@ -55,26 +66,20 @@ int write_and_close(int descriptor, std::string_view text) {
   return error;
 }
 
-}  // namespace
-
-PrivateKey generate_private_key() {
-  driver::SystemRandomSource random;
-  return crypto::draw_private_key(random);
-}
-
-Result<PrivateKey> load_private_key(const std::filesystem::path& path) {
+Result<PrivateKey> load_key_file(const std::filesystem::path& path, std::string_view prefix) {
   auto text = read_text_file(path, kMaxKeyFileSize);
   if (!text) {
     const auto& [message, code] = text.error();
     return make_error(code == ErrorCode::invalid_argument ? ErrorCode::invalid_key : code, "{}",
                       redact_private_keys(message));
   }
-  auto key = parse_private_key_file(path.string(), *text);
+  auto key = parse_private_key_file(path.string(), *text, prefix);
   crypto::wipe_text(*text);
   return key;
 }
 
-Result<void> save_private_key(const std::filesystem::path& path, const PrivateKey& key) {
+Result<void> save_key_file(const std::filesystem::path& path, const PrivateKey& key,
+                           std::string_view prefix) {
   const int descriptor =
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor < 0) {
@@ -83,7 +88,7 @@ Result<void> save_private_key(const std::filesystem::path& path, const PrivateKe
   std::string encoded_key = crypto::encode_key(key.bytes);
   std::string text;
   text.reserve(kMaxKeyFileSize);  // A reallocation would leave a copy that is not wiped.
-  text.append(kPrivateKeyPrefix).append(encoded_key).push_back('\n');
+  text.append(prefix).append(encoded_key).push_back('\n');
   crypto::wipe_text(encoded_key);
   const int error = write_and_close(descriptor, text);
   crypto::wipe_text(text);
@@ -92,6 +97,32 @@ Result<void> save_private_key(const std::filesystem::path& path, const PrivateKe
     return io::make_system_error(path.string() + ": cannot write the key file", error);
   }
   return {};
+}
+
+}  // namespace
+
+PrivateKey generate_private_key() {
+  driver::SystemRandomSource random;
+  return crypto::draw_private_key(random);
+}
+
+Result<PrivateKey> load_private_key(const std::filesystem::path& path) {
+  return load_key_file(path, kPrivateKeyPrefix);
+}
+
+Result<void> save_private_key(const std::filesystem::path& path, const PrivateKey& key) {
+  return save_key_file(path, key, kPrivateKeyPrefix);
+}
+
+Result<crypto::SigningKey> api::load_authority_key(const std::filesystem::path& path) {
+  return load_key_file(path, kAuthorityKeyPrefix).map([](const PrivateKey& seed) {
+    return crypto::SigningKey{seed};
+  });
+}
+
+Result<void> api::save_authority_key(const std::filesystem::path& path,
+                                     const crypto::SigningKey& key) {
+  return save_key_file(path, key.seed, kAuthorityKeyPrefix);
 }
 
 }  // namespace mpdgram

@@ -76,7 +76,8 @@ Result<std::unique_ptr<InternalGateway>> open_worker(const GatewayConfig& config
     };
     return driver->get_sockets().add_socket(PathId{}, std::move(socket), open_send_socket).map([&] {
       driver->process();
-      return make_gateway_adapter(core, listen_address, std::move(driver));
+      return make_gateway_adapter(core, listen_address, std::move(driver),
+                                  membership::get_fleet_identity(config));
     });
   });
 }
@@ -85,7 +86,8 @@ Result<std::unique_ptr<InternalGateway>> open_worker(const GatewayConfig& config
 
 Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
     const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock) {
-  if (const auto valid = check_all(driver::check_openssl_algorithms(), validate_durations(config));
+  if (const auto valid =
+          check_all(driver::check_openssl_algorithms(), validate_endpoint_config(config));
       !valid) {
     return tl::unexpected{valid.error()};
   }

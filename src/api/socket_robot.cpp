@@ -155,7 +155,8 @@ robot::RobotCoreConfig make_core_config(const RobotConfig& config,
 Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& config,
                                                          const io::Clock& clock,
                                                          MembershipOptions membership) {
-  if (const auto valid = check_all(driver::check_openssl_algorithms(), validate_durations(config));
+  if (const auto valid =
+          check_all(driver::check_openssl_algorithms(), validate_endpoint_config(config));
       !valid) {
     return tl::unexpected{valid.error()};
   }

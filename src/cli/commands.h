@@ -16,6 +16,7 @@ int report_error(const Error& error, int exit_status = kExitBadInput);
 // Each function below adds one subcommand to `app`. Its callback sets `exit_status`.
 void add_bench_command(CLI::App& app, int& exit_status);
 void add_keygen_command(CLI::App& app, int& exit_status);
+void add_sign_command(CLI::App& app, int& exit_status);
 void add_gateway_command(CLI::App& app, int& exit_status);
 void add_robot_command(CLI::App& app, int& exit_status);
 void add_operator_command(CLI::App& app, int& exit_status);

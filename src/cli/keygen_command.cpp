@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "api/authority_keys.h"
 #include "cli/commands.h"
 #include "mpdgram/keys.h"
 
@@ -11,20 +12,32 @@ namespace {
 struct KeygenOptions {
   std::string path;
   bool reads_existing_key = false;
+  bool is_authority = false;
 };
 
-Result<PrivateKey> create_key_file(const std::filesystem::path& path) {
+Result<PublicKey> create_key_file(const KeygenOptions& options) {
   const PrivateKey key = generate_private_key();
-  return save_private_key(path, key).map([&] { return key; });
+  if (options.is_authority) {
+    return api::save_authority_key(options.path, {key}).map([&] {
+      return crypto::derive_verifying_key({key});
+    });
+  }
+  return save_private_key(options.path, key).map([&] { return derive_public_key(key); });
+}
+
+Result<PublicKey> read_public_key(const KeygenOptions& options) {
+  if (const auto key = api::load_authority_key(options.path); key || options.is_authority) {
+    return key.map(crypto::derive_verifying_key);
+  }
+  return load_private_key(options.path).map(derive_public_key);
 }
 
 int run_keygen(const KeygenOptions& options) {
-  const auto key =
-      options.reads_existing_key ? load_private_key(options.path) : create_key_file(options.path);
+  const auto key = options.reads_existing_key ? read_public_key(options) : create_key_file(options);
   if (!key) {
     return report_error(key.error());
   }
-  fmt::print("{}\n", to_string(derive_public_key(*key)));
+  fmt::print("{}\n", to_string(*key));
   return kExitSuccess;
 }
 
@@ -37,8 +50,11 @@ void add_keygen_command(CLI::App& app, int& exit_status) {
   command.add_option("FILE", options->path, "The key file; never overwritten")->required();
   command.add_flag("--public", options->reads_existing_key,
                    "Print the public key of the existing FILE instead");
+  command.add_flag("--authority", options->is_authority,
+                   "Create a key that signs gateway lists; keep it offline");
   command.footer(R"text(Examples:
   echo "robot-17 $(mpdgram keygen robot-17.key)" >> robots.txt
+  mpdgram keygen --authority authority.key
   mpdgram keygen --public gateway.key)text");
   command.callback([options, &exit_status] { exit_status = run_keygen(*options); });
 }

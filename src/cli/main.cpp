@@ -54,6 +54,7 @@ int run_command(int argument_count, char** arguments) {
   app.parse_complete_callback([&app] { check_cryptography(app); });
   int exit_status = kExitSuccess;
   add_keygen_command(app, exit_status);
+  add_sign_command(app, exit_status);
   add_gateway_command(app, exit_status);
   add_robot_command(app, exit_status);
   add_operator_command(app, exit_status);

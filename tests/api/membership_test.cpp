@@ -1,9 +1,18 @@
 #include <pthread.h>
 
 #include "api/loopback_fixture.h"
+#include "core/membership/gateway_list_text.h"
+#include "membership/test_gateways.h"
 
 namespace mpdgram::api {
 namespace {
+
+using membership::make_list;
+
+std::string sign_text(const membership::GatewayList& list, unsigned authority_number = 0) {
+  return get_or_throw(membership::sign_list_text(membership::format_list_text(list), "list",
+                                                 membership::make_authority(authority_number)));
+}
 
 /// During its lifetime no thread can start, because the default stack exceeds the address space.
 class ThreadStartBlocker {
@@ -43,6 +52,8 @@ class MembershipTest : public LoopbackFixture {
   };
 
   MembershipTest() {
+    robot_config.authorities = {membership::get_authority_key(0)};
+    first.config.authorities = second.config.authorities = membership::get_test_fleet().authorities;
     second.config.private_key = generate_private_key();
     second.config.state_directory += "-2";
     second.config.listen = to_string(second_port.get_address());
@@ -71,8 +82,8 @@ class MembershipTest : public LoopbackFixture {
     });
   }
 
-  void publish_list(const Site& site, const GatewayList& list) {
-    ASSERT_TRUE(site.get_gateway().set_gateway_list(list));
+  void publish_list(const Site& site, const membership::GatewayList& list) {
+    ASSERT_TRUE(site.get_gateway().set_gateway_list(sign_text(list)));
     ASSERT_TRUE(wait_for_robot(site, list.version));
   }
 
@@ -84,7 +95,7 @@ class MembershipTest : public LoopbackFixture {
 };
 
 TEST_F(MembershipTest, UsesLearnedGatewayAlsoAfterRestart) {
-  publish_list(first, {3, {first.get_entry(), second.get_entry()}});
+  publish_list(first, make_list(3, {first.get_entry(), second.get_entry()}));
   first.stop_gateway();
   ASSERT_TRUE(wait_for_robot(second, 3));
   restart_robot();
@@ -98,20 +109,20 @@ TEST_F(MembershipTest, ReachesGatewayWhoseNameWasLearnedAtThreadLimit) {
   named_entry.address = "localhost:" + std::to_string(second_port.get_address().port);
   {
     const ThreadStartBlocker blocker;
-    publish_list(first, {3, {first.get_entry(), named_entry}});
+    publish_list(first, make_list(3, {first.get_entry(), named_entry}));
   }
   first.stop_gateway();
   EXPECT_TRUE(wait_for_robot(second, 3));
 }
 
 TEST_F(MembershipTest, GatewayWithOldListDoesNotRollItBack) {
-  publish_list(first, {3, {first.get_entry(), second.get_entry()}});
-  EXPECT_FALSE(first.get_gateway().set_gateway_list({3, {first.get_entry()}}));
+  publish_list(first, make_list(3, {first.get_entry(), second.get_entry()}));
+  EXPECT_FALSE(first.get_gateway().set_gateway_list(sign_text(make_list(3, {first.get_entry()}))));
   first.stop_gateway();
   second.stop_gateway();
   start_site(first);
   ASSERT_TRUE(first.get_gateway().set_gateway_list(
-      {2, {first.get_entry()}, {second.get_entry().public_key}}));
+      sign_text(make_list(2, {first.get_entry()}, {second.get_entry()}))));
   ASSERT_TRUE(wait_for_robot(first, 3));
   first.stop_gateway();
   start_site(second);
@@ -119,32 +130,35 @@ TEST_F(MembershipTest, GatewayWithOldListDoesNotRollItBack) {
 }
 
 TEST_F(MembershipTest, BadListsStrandNoRobot) {
-  publish_list(first, {1, {first.get_entry(), second.get_entry()}});
+  publish_list(first, make_list(1, {first.get_entry(), second.get_entry()}));
   for (const std::uint64_t version : {2, 3}) {
-    GatewayList list{version, {}, {first.get_entry().public_key, second.get_entry().public_key}};
+    auto list = make_list(version, {}, {first.get_entry(), second.get_entry()});
     for (int host = 2; host < 14; ++host) {
-      list.gateways.push_back({derive_public_key(generate_private_key()),
+      list.entries.push_back({{derive_public_key(generate_private_key()),
                                "127.0.0." + std::to_string(host) + ":" +
-                                   std::to_string(first.get_gateway().get_listen_address().port)});
+                                   std::to_string(first.get_gateway().get_listen_address().port)}});
     }
-    ASSERT_TRUE(second.get_gateway().set_gateway_list(list));
-    ASSERT_TRUE(first.get_gateway().set_gateway_list(list));
+    ASSERT_TRUE(second.get_gateway().set_gateway_list(sign_text(list)));
+    ASSERT_TRUE(first.get_gateway().set_gateway_list(sign_text(list)));
     ASSERT_TRUE(run_until(
         [&] { return robot->endpoint->get_statistics().gateway_list_version == version; }));
   }
-  EXPECT_EQ(robot->endpoint->get_statistics().connections_established, 1U);
   first.stop_gateway();
-  restart_robot();
-  publish_list(second, {4, {second.get_entry()}});
+  robot->endpoint.reset();
+  robot = &applications.emplace_back(Application{get_or_throw(open_robot(robot_config))});
+  publish_list(second, make_list(4, {second.get_entry()}));
 }
 
 TEST_F(MembershipTest, ShowsListThatChangedWithoutNewVersion) {
-  publish_list(first, {1, {first.get_entry()}});
+  publish_list(first, make_list(1, {first.get_entry()}));
   first.stop_gateway();
   first.config.previous_private_keys = {
       std::exchange(first.config.private_key, generate_private_key())};
   start_site(first);
-  publish_list(first, {1, {first.get_entry()}});
+  // The robot does not know this authority, so it keeps its list whatever the digests are.
+  ASSERT_TRUE(
+      first.get_gateway().set_gateway_list(sign_text(make_list(1, {first.get_entry()}), 1)));
+  ASSERT_TRUE(wait_for_robot(first, 1));
   const ConnectionStatistics connection = first.get_gateway().get_statistics().connections.at(0);
   EXPECT_TRUE(connection.has_conflicting_gateway_list);
   EXPECT_TRUE(connection.uses_previous_key);
@@ -157,7 +171,7 @@ TEST_F(MembershipTest, FollowsReplacedKeyAndShowsWhoNeedsThePreviousOne) {
   start_site(first);
   ASSERT_TRUE(wait_for_robot(first, 0));
   EXPECT_TRUE(first.get_gateway().get_statistics().connections.at(0).uses_previous_key);
-  publish_list(first, {1, {first.get_entry()}});
+  publish_list(first, make_list(1, {first.get_entry()}));
   EXPECT_FALSE(first.get_gateway().get_statistics().connections.at(0).uses_previous_key);
   first.stop_gateway();
   first.config.previous_private_keys.clear();
@@ -168,16 +182,27 @@ TEST_F(MembershipTest, FollowsReplacedKeyAndShowsWhoNeedsThePreviousOne) {
 TEST_F(MembershipTest, FollowsGatewayToItsNewAddress) {
   second.stop_gateway();
   second.config.private_key = first.config.private_key;
-  publish_list(first, {1, {second.get_entry()}});
+  publish_list(first, make_list(1, {second.get_entry()}));
   first.stop_gateway();
   start_site(second);
   EXPECT_TRUE(wait_for_robot(second, 1));
 }
 
-TEST_F(MembershipTest, NeverContactsRevokedGateway) {
-  publish_list(first, {1, {second.get_entry()}, {first.get_entry().public_key}});
-  first.stop_gateway();
+TEST_F(MembershipTest, GatewayRefusesUnsignedListAndListOfAnotherAuthority) {
+  const auto list = make_list(1, {first.get_entry()});
+  for (const auto& [text, cause] : {std::pair{membership::format_list_text(list), "mpdgram sign"},
+                                    std::pair{sign_text(list, 7), "not a configured authority"}}) {
+    const auto result = first.get_gateway().set_gateway_list(text);
+    ASSERT_FALSE(result);
+    EXPECT_NE(result.error().message.find(cause), std::string::npos);
+  }
+}
+
+TEST_F(MembershipTest, NeverConnectsToRevokedGateway) {
+  ASSERT_TRUE(first.get_gateway().set_gateway_list(
+      sign_text(make_list(1, {second.get_entry()}, {first.get_entry()}))));
   ASSERT_TRUE(wait_for_robot(second, 1));
+  first.stop_gateway();
   ASSERT_TRUE(second.get_gateway().set_robots({}));
   start_site(first);
   ASSERT_TRUE(run_until([&] {

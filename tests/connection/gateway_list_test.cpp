@@ -5,13 +5,7 @@
 namespace mpdgram::connection {
 namespace {
 
-void offer_list(ConnectionPair& pair, std::uint64_t version, const std::string& text) {
-  pair.gateway.connection->offer_gateway_list(
-      std::make_shared<PublishedGatewayList>(PublishedGatewayList{{version}, text}));
-}
-
-TEST(GatewayListExchangeTest, LatestListArrivesEncryptedDespiteLossAndReordering) {
-  const std::string expected_text = std::string(700, 'b') + std::string(700, 'c');
+TEST(GatewayListExchangeTest, LatestIdentifiersArriveDespiteLossAndReordering) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     ConnectionPair pair{{.seed = seed}};
     pair.open_paths(2);
@@ -19,34 +13,27 @@ TEST(GatewayListExchangeTest, LatestListArrivesEncryptedDespiteLossAndReordering
       link.jitter = 60ms;
       link.set_loss_ratio(0.2);
     }
-    pair.filter = [](const LinkPacket& packet) {
-      EXPECT_TRUE(std::ranges::search_n(packet.bytes, 8, std::byte{'b'}).empty());
-      return true;
-    };
-    pair.robot.connection->announce_gateway_list(pair.now, {0});
-    offer_list(pair, 1, std::string(2000, 'a'));
-    pair.advance_time(400ms);
-    offer_list(pair, 2, expected_text);
-    bool has_arrived = false;
-    pair.wait_until(
-        [&] { return has_arrived |= pair.robot.connection->poll_gateway_list() == expected_text; },
-        30s);
-    EXPECT_TRUE(has_arrived) << "seed " << seed;
+    for (std::uint64_t version = 1; version <= 5; ++version) {
+      pair.robot.connection->announce_gateway_list(pair.now, {version});
+      pair.gateway.connection->offer_gateway_list({10 + version});
+      pair.advance_time(100ms);
+    }
+    pair.advance_time(30s);
+    EXPECT_EQ(pair.robot.connection->poll_offered_gateway_list(), wire::GatewayListId{15}) << seed;
+    EXPECT_EQ(pair.gateway.connection->get_gateway_list_exchange().get_robot_list_id(),
+              wire::GatewayListId{5});
   }
 }
 
-TEST(GatewayListExchangeTest, DeliversNeitherOldNorOversizedList) {
+TEST(GatewayListExchangeTest, GatewayAnnouncesEachListOnceUnlessRobotHasIt) {
   ConnectionPair pair;
   pair.open_paths(1);
   pair.robot.connection->announce_gateway_list(pair.now, {5});
-  offer_list(pair, 5, "old");
-  pair.advance_time(1s);
-  offer_list(pair, 6, std::string(kMaxGatewayListTextSize + 1000, 'a'));
-  pair.advance_time(20s);
-  EXPECT_EQ(pair.robot.connection->poll_gateway_list(), std::nullopt);
-  offer_list(pair, 7, "new");
-  pair.advance_time(1s);
-  EXPECT_EQ(pair.robot.connection->poll_gateway_list(), "new");
+  for (const auto& [version, is_announced] : {std::pair{5U, false}, {6, true}, {6, false}}) {
+    pair.gateway.connection->offer_gateway_list({version});
+    pair.advance_time(2s);
+    EXPECT_EQ(pair.robot.connection->poll_offered_gateway_list().has_value(), is_announced);
+  }
 }
 
 }  // namespace

@@ -156,6 +156,7 @@ class Fleet(ProcessGroup):
         super().__init__(binary, directory)
         self.robots_path = directory / "robots.txt"
         self.operators_path = directory / "operators.txt"
+        self.authorities = []
         self.robots_path.write_text("# NAME PUBLIC_KEY\n")
         self.operators_path.write_text("# NAME PUBLIC_KEY\n")
 
@@ -186,6 +187,23 @@ class Fleet(ProcessGroup):
 
     def create_key(self, name):
         return Key(name, self.directory / f"{name}.key", self.generate_key(f"{name}.key"))
+
+    def create_authority(self, name="authority"):
+        """Returns a new key that signs gateway lists. Daemons that start later accept it."""
+        path = self.directory / f"{name}.key"
+        result = self.run_command("keygen", "--authority", path)
+        assert result.returncode == 0, result.stderr
+        self.authorities.append(Key(name, path, result.stdout.strip()))
+        return self.authorities[-1]
+
+    def write_gateway_list(self, path, text, authority=None):
+        """Replaces `path` atomically with `text`, signed by `authority` or by the first one."""
+        unsigned_path = path.with_suffix(".unsigned")
+        unsigned_path.write_text(text, encoding="utf-8", newline="")
+        key_path = (authority or self.authorities[0]).path
+        result = self.run_command("sign", "--key", key_path, unsigned_path)
+        assert result.returncode == 0, result.stderr
+        return unsigned_path.replace(path)
 
     def authorize_robot(self, name):
         """Returns a new key, which is appended to the gateways' robots file."""
@@ -253,6 +271,7 @@ class Fleet(ProcessGroup):
     def start_daemon(self, arguments, key, prefix=()):
         state_directory = self.directory / f"{key.name}.state"
         identity = ["--key", key.path, "--state-dir", state_directory]
+        identity += [f"--authority={authority.public_key}" for authority in self.authorities]
         daemon = Daemon(self, [*prefix, self.binary, *arguments, *identity], key, state_directory)
         self.add_process(daemon)
         daemon.wait_for_log("started with public key")

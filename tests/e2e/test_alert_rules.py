@@ -126,6 +126,15 @@ def test_list_queries_decide_reachability_if_no_robot_moves_for_balance(
     online_rules.check_alerts(14, *expected_alerts)
 
 
+def test_few_robots_need_not_query_each_of_many_gateways(online_rules: RuleTest) -> None:
+    for index in range(1, 40):
+        online_rules.add_gateway(f"g{index}", 6)
+    online_rules.add_series("mpdgram_list_queries_total", {0: 0}, instance="g1")
+    for index in range(6):
+        online_rules.add_series("mpdgram_robot_weight", {0: 2}, robot=f"r{index}")
+    online_rules.check_alerts(14)
+
+
 @pytest.mark.parametrize("wire_version", ["", "5"])
 def test_empty_gateway_of_another_wire_version_is_no_fault(
         online_rules: RuleTest, wire_version: str) -> None:

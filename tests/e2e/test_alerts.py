@@ -52,7 +52,10 @@ class MonitoredFleet:
         self.tested_alerts = set()
         self.instances = [fleet.allocate_address(socket.SOCK_STREAM) for _ in self.servers]
         self.unused_gateway = f"{fleet.create_key('unused').public_key}@{fleet.allocate_address()}"
+        fleet.create_authority()
+        self.gateways_only_authority = fleet.create_authority("gateways-only")
         self.gateways = [self.start_gateway(index) for index in range(2)]
+        fleet.authorities.remove(self.gateways_only_authority)
         self.publish_gateway_list(2, "".join(
             f"{gateway.key.public_key}@{gateway.address}\n" for gateway in self.gateways))
         self.prometheus = Prometheus(fleet, rules_path, self.instances, SPEEDUP)
@@ -82,10 +85,10 @@ class MonitoredFleet:
             f"--channel=id=1,forward={self.servers[index].address},lifetime_ms=1000",
             name=f"gateway-{index}")
 
-    def write_gateway_list(self, index, version, extra_line=""):
-        path = self.fleet.directory / f"gateways-{index}.txt"
-        path.write_text(f"version {version}\n{self.unused_gateway}\n{extra_line}")
-        return path
+    def write_gateway_list(self, index, version, extra_line="", authority=None):
+        return self.fleet.write_gateway_list(
+            self.fleet.directory / f"gateways-{index}.txt",
+            f"version {version}\n{self.unused_gateway}\n{extra_line}", authority)
 
     def publish_gateway_list(self, version, extra_lines=""):
         for index, gateway in enumerate(self.gateways):
@@ -236,7 +239,7 @@ def test_each_alert_fires_for_its_fault_and_none_in_a_rolling_restart(site, moni
                                 SharedBottleneck="", ReloadFailed=""):
             site.carriers["lte-a"].send_signal(signal.SIGUSR1)
             site.write_gateway_list(0, 1)
-            site.write_gateway_list(1, 3, f"revoked {fleet.create_key('revoked').public_key}")
+            site.write_gateway_list(1, 3, authority=site.gateways_only_authority)
             for gateway in site.gateways:
                 site.restart_gateway(gateway)
             fleet.operators_path.write_text("alice has no key\n")

@@ -1,18 +1,18 @@
 """Changes of the gateways, while robots and operators keep running."""
 
+import shutil
 import signal
-import time
+import stat
 
 import pytest
 
 from daemons import Link, send_until_received
 
 
-def write_list(fleet, version, *lines):
-    """Replaces the gateways file, with a BOM and CRLF as a Windows editor writes them."""
-    path = fleet.directory / "gateways.new"
-    path.write_text("\r\n".join([f"version {version}", "", *lines]), encoding="utf-8-sig")
-    return path.replace(path.with_suffix(".txt"))
+def write_list(fleet, version, *lines, name="gateways", authority=None):
+    """Replaces a gateways file, with a BOM and CRLF as a Windows editor writes them."""
+    text = "\r\n".join([f"\ufeffversion {version}", "", *lines])
+    return fleet.write_gateway_list(fleet.directory / f"{name}.txt", text, authority)
 
 
 def make_unused_entry(fleet, name):
@@ -23,6 +23,12 @@ def wait_for_list(daemon, **expected):
     daemon.wait_for_status(
         lambda status: expected.items() <= status["gateway_list"].items(), f"list has {expected}"
     )
+
+
+@pytest.fixture(autouse=True)
+def authorities(fleet):
+    """The key that signs the lists, and a spare one."""
+    return [fleet.create_authority(name) for name in ("authority", "spare")]
 
 
 @pytest.fixture
@@ -97,7 +103,8 @@ def test_status_shows_older_list_until_robot_has_saved_the_new_one(fleet, link):
     link.robot.start()
     link.send_uplink(b"after the restart")
     wait_for_list(link.robot, version=2)
-    time.sleep(2)
+    link.robot.wait_for_status(lambda status: "learned-gateways" in str(status["problems"]),
+                               "the robot has failed to save the list")
     wait_for_list(gateway, peers_with_older_list=["r1"])
 
     path.rmdir()
@@ -123,42 +130,134 @@ def test_robot_has_one_worker_under_all_keys_of_its_gateway(fleet):
     assert [peer["name"] for peer in gateway.get_status()["peers"]] == ["r1"]
 
 
-def test_invalid_or_unversioned_change_is_reported_and_not_published(fleet, link):
+def test_unusable_change_is_reported_and_not_published(fleet, link):
     gateway = link.gateways[0]
-    for version, line, cause in [(1, gateway.contact, "not newer"), (2, "x", "gateways.txt:3")]:
-        write_list(fleet, version, line)
+    other_authority = fleet.create_authority("other")
+    signed_text = write_list(fleet, 2, gateway.contact, name="next").read_text()
+    path = fleet.directory / "gateways.txt"
+
+    def wait_for_problem(cause):
         status = gateway.wait_for_status(lambda status: cause in str(status["problems"]), cause)
         assert status["gateway_list"]["version"] == 1
-    result = fleet.run_command(*gateway.command[1:], "--check")
-    assert result.returncode != 0 and "gateways.txt:3" in result.stderr
+
+    write_list(fleet, 1, gateway.contact)
+    wait_for_problem("not newer")
+    for text, cause in [
+        ("version 2\n\nx", "gateways.txt:3"),
+        (f"version 2\n{gateway.contact}", "mpdgram keygen --authority"),
+        (signed_text + link.gateways[1].contact, "has changed since it was signed"),
+        (write_list(fleet, 2, gateway.contact, name="next", authority=other_authority).read_text(),
+         "not a configured authority"),
+        (write_list(fleet, 2, gateway.contact, "fleet west", name="next").read_text(), "--fleet"),
+    ]:
+        path.write_text(text)
+        wait_for_problem(cause)
+        result = fleet.run_command(*gateway.command[1:], "--check")
+        assert result.returncode == 2 and cause in result.stderr
+    path.write_text(signed_text)
+    wait_for_list(link.robot, version=2)
 
 
-def test_one_wrong_gateway_redirects_nobody_and_is_corrected(fleet):
+def test_sign_edits_file_in_place_and_refuses_mistakes(fleet, authorities):
+    key_path, path, link_path = authorities[0].path, *(fleet.directory / name for name in "ab")
+    text = f"\ufeff# Fleet\r\nversion 7\r\n{make_unused_entry(fleet, 'g')} zone=a".encode()
+    path.write_bytes(text)
+    path.chmod(0o640)
+    link_path.symlink_to(path)
+    assert "version 7" in fleet.run_command("sign", "--key", key_path, link_path).stdout
+    assert path.read_bytes().startswith(text + b"\r\nsignature ")
+    assert link_path.is_symlink() and stat.S_IMODE(path.stat().st_mode) == 0o640
+    path.write_bytes(path.read_bytes().replace(b"zone=a", b"zone=b"))
+    assert "version 8" in fleet.run_command("sign", "--key", key_path, path).stdout
+
+    for wrong_key_path, wrong_text, cause in [
+        (fleet.directory / "g.key", text, "expected an authority key"),
+        (key_path, b"version 9\n", "has 0 gateways"),
+        (key_path, text.replace(b"version 7", b"version %d" % (2**64 - 1)), "successors"),
+        (key_path, text.decode().encode("utf-16"), "UTF-8"),
+        (key_path, key_path.read_bytes(), "a:1"),
+    ]:
+        path.write_bytes(wrong_text)
+        result = fleet.run_command("sign", "--key", wrong_key_path, path)
+        assert result.returncode == 2 and cause in result.stderr
+        assert path.read_bytes() == wrong_text
+        assert key_path.read_text()[-45:].strip() not in result.stderr
+
+
+def test_authority_key_is_private_and_no_daemon_key(fleet, authorities):
+    key = authorities[0]
+    assert stat.S_IMODE(key.path.stat().st_mode) == 0o600
+    assert fleet.run_command("keygen", "--public", key.path).stdout.strip() == key.public_key
+    assert fleet.run_command("keygen", "--authority", key.path).returncode == 2
+    result = fleet.run_command("robot", "--key", key.path, "--check", "--state-dir=state",
+                               "--path=name=a", f"--gateway={make_unused_entry(fleet, 'g')}")
+    assert result.returncode == 2 and "found an authority key" in result.stderr
+
+
+def test_newer_list_reinstates_gateways_that_wrong_list_has_revoked(fleet, link):
+    revocations = [f"revoked {gateway.key.public_key}" for gateway in link.gateways]
+    write_list(fleet, 2, make_unused_entry(fleet, "wrong"), *revocations)
+    link.robot.wait_for_log(f"it revokes {link.gateways[0].contact}")
+    assert link.robot.stop() == 0
+    link.robot.start()
+    write_list(fleet, 3, *(gateway.contact for gateway in link.gateways))
+    link.send_uplink(b"after the correction")
+    wait_for_list(link.robot, version=3)
+
+
+@pytest.mark.parametrize("has_spare_key", [True, False], ids=["spare_key", "new_key"])
+def test_fleet_recovers_from_stolen_authority_key(fleet, authorities, has_spare_key):
+    """The two procedures of docs/guide/membership.md, after a thief has redirected the robot."""
+    stolen_key = authorities[0 if has_spare_key else 1]
     key, server = fleet.authorize_robot("r1"), fleet.open_application()
-    paths = [fleet.directory / f"list-{index}.txt" for index in range(3)]
-    gateways = []
-    for index, path in enumerate(paths):
-        path.write_text(f"version 1\n{make_unused_entry(fleet, f'unused-{index}')}")
-        arguments = [f"--gateways={path}", f"--channel=id=1,forward={server.address}"]
-        gateways.append(fleet.start_gateway(*arguments, name=f"gateway-{index}"))
-    *correct_gateways, wrong_gateway = gateways
-    revocations = [f"revoked {gateway.key.public_key}" for gateway in correct_gateways]
-    paths[2].write_text("\n".join(["version 1000", wrong_gateway.contact, *revocations]))
-    wait_for_list(wrong_gateway, version=1000)
-    for gateway, path in zip(correct_gateways, paths):
-        assert gateway.stop() == 0
-        path.write_text("\n".join(["version 2", *(each.contact for each in correct_gateways)]))
-
+    path = write_list(fleet, 1, make_unused_entry(fleet, "unused"))
+    gateway = fleet.start_gateway(f"--gateways={path}", f"--channel=id=1,forward={server.address}")
+    thief = fleet.start_gateway(name="thief")
     client, address = fleet.open_application(), fleet.allocate_address()
-    robot = fleet.start_robot(key, gateways, f"--channel=id=1,listen={address}")
-    robot.wait_for_log(f"it revokes {correct_gateways[0].contact}")
-    wait_for_list(robot, version=1000)
-    for gateway in correct_gateways:
-        gateway.start()
-    robot.wait_for_log("version 1000 of the gateway list is not used")
-    wrong_gateway.stop(signal.SIGKILL)
-    wait_for_list(robot, version=2)
-    send_until_received(client, address, server, b"through a correct gateway")
+    robot = fleet.start_robot(key, [gateway], f"--channel=id=1,listen={address}")
+    write_list(fleet, 2**63 - 1, thief.contact, f"revoked {gateway.key.public_key}",
+               authority=stolen_key)
+    robot.wait_for_log(f"{thief.address}: connected")
+    wait_for_list(thief, peers_with_newer_list=["r1"])
+
+    signing_key = authorities[1] if has_spare_key else fleet.create_authority("new")
+    write_list(fleet, 2, gateway.contact, f"revoked-authority {stolen_key.public_key}",
+               authority=signing_key)
+    if not has_spare_key:
+        for daemon in (gateway, robot):
+            assert daemon.stop() == 0
+            daemon.command.append(f"--authority={signing_key.public_key}")
+            daemon.start()
+            daemon.wait_for_log("started with public key")
+    wait_for_list(gateway, version=2)
+    robot.wait_for_log("learned version 2 ")
+    send_until_received(client, address, server, b"through the fleet's gateway")
+
+
+def test_robot_without_authority_keeps_stored_list_and_learns_with_one(fleet, link, authorities):
+    first, second = link.gateways
+    write_list(fleet, 2, second.contact, f"revoked {first.key.public_key}")
+    wait_for_list(second, version=2, peers_with_older_list=[])
+    wait_for_list(link.robot, version=2)
+    assert link.robot.stop() == 0
+    state_directory = shutil.copytree(link.robot.state_directory, fleet.directory / "copy.state",
+                                      ignore=shutil.ignore_patterns("*.sock"))
+    config_path = fleet.directory / "robot.toml"
+    config_path.write_text(f"""
+        key = "{link.robot.key.path}"
+        state_dir = "{state_directory}"
+        gateway = ["{first.contact}"]
+        path = [{{name = "a"}}]""")
+    write_list(fleet, 3, second.contact)
+
+    robot = fleet.start_process("without", fleet.binary, "robot", "--config", config_path)
+    robot.wait_for_log("no authority is configured")
+    assert robot.stop() == 0
+    assert f"{second.address}: connected" in robot.read_log()
+    assert f"{first.address}: connected" not in robot.read_log()
+    config_path.write_text(f'authority = ["{authorities[0].public_key}"]{config_path.read_text()}')
+    robot = fleet.start_process("with", fleet.binary, "robot", "--config", config_path)
+    robot.wait_for_log("learned version 3")
 
 
 def test_operator_follows_added_gateway_and_its_new_key(fleet, link, operator_key):
@@ -186,26 +285,13 @@ def test_operator_follows_added_gateway_and_its_new_key(fleet, link, operator_ke
     send_until_received(console, address, link.client, b"after a restart")
 
 
-def test_operator_waits_for_unconfirmed_list_beyond_its_timeout(fleet, link, operator_key):
-    first, second = link.gateways
-    write_list(fleet, 2, first.contact, second.contact)
-    wait_for_list(second, version=2)
-    # With 21 witnesses, of which one answers, the list applies after 6.5 s. The timeout is 5 s.
-    silent_gateways = [f"--gateway={make_unused_entry(fleet, f'old{n}')}" for n in range(20)]
-    operator = fleet.start_operator(operator_key, "r1", [second], *silent_gateways,
-                                    f"--channel=id=1,listen={fleet.allocate_address()}")
-    operator.wait_for_log("which no second gateway has confirmed")
-    operator.wait_for_log("holding the lease")
-
-
 def test_operator_keeps_the_gateways_of_two_fleets_apart(fleet, operator_key):
     key = fleet.authorize_robot("r1")
     gateways = []
     for version, name in enumerate(["staging", "production"], start=1):
-        path = fleet.directory / f"{name}.txt"
-        path.write_text(f"version {version}\n{make_unused_entry(fleet, f'unused-{name}')}")
+        path = write_list(fleet, version, make_unused_entry(fleet, f"unused-{name}"), name=name)
         gateways.append(fleet.start_gateway(f"--gateways={path}", name=name))
-        path.write_text(f"version {10 * version}\n{gateways[-1].contact}")
+        write_list(fleet, 10 * version, gateways[-1].contact, name=name)
         wait_for_list(gateways[-1], version=10 * version)
     staging, production = gateways
     fleet.start_robot(key, [production])

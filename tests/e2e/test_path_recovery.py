@@ -291,12 +291,14 @@ def test_move_does_not_depend_on_system_resolver(
     network.modems[0].run_script(f"ip address add {NAME_SERVER} dev lo")
     start_name_server(network.modems[0], NAME_SERVER, PORTAL)
     list_path = tmp_path / "gateways"
-    list_path.write_text(f"version 1\n{fleet.create_key('unused').public_key}@{PORTAL}:1")
+    fleet.create_authority()
+    fleet.write_gateway_list(
+        list_path, f"version 1\n{fleet.create_key('unused').public_key}@{PORTAL}:1")
     deployment.start_daemons(ALL_MODEMS, gateway_arguments=[f"--gateways={list_path}"])
     second = fleet.start_gateway(name="second", listen="0.0.0.0:7001",
                                  prefix=network.gateway.prefix)
-    list_path.write_text(f"version 2\n{deployment.gateway.contact}\n"
-                         f"{second.key.public_key}@{GATEWAY_NAME}:7001")
+    fleet.write_gateway_list(list_path, f"version 2\n{deployment.gateway.contact}\n"
+                                        f"{second.key.public_key}@{GATEWAY_NAME}:7001")
     deployment.robot.wait_for_log("learned version 2")
     assert deployment.gateway.stop() == 0
     deployment.robot.wait_for_log(f"{GATEWAY_NAME}:7001: connected")

@@ -73,6 +73,18 @@ def test_logs_of_earlier_release_reconcile_as_they_did(fleet, release_files):
     assert send_ids <= expected_ids <= send_ids | get_send_ids(report, "client_send_id")
 
 
+def sign_gateway_list(fleet, directory):
+    """Takes the upgrade step that the error names. Returns the daemons' additional arguments."""
+    if not (directory / "gateways.txt").exists():
+        return []
+    result = fleet.run_command("gateway", "--config", directory / "gateway.toml", "--check")
+    assert result.returncode == 2 and "mpdgram keygen --authority" in result.stderr
+    authority = fleet.create_authority()
+    result = fleet.run_command("sign", "--key", authority.path, directory / "gateways.txt")
+    assert result.returncode == 0, result.stderr
+    return ["--authority", authority.public_key]
+
+
 def test_daemons_continue_from_files_of_earlier_release(fleet, release_files):
     client, server = fleet.open_application(), fleet.open_application()
     addresses = {7000: fleet.allocate_address(), 6000: server.address,
@@ -80,6 +92,7 @@ def test_daemons_continue_from_files_of_earlier_release(fleet, release_files):
     old_segments = {path: path.read_bytes() for path in release_files.rglob("*.mlog")}
     old_summary = run_reconcile(fleet, release_files)["summary"]
     reserved_epoch = int((release_files / "robot-state" / "epoch").read_text())
+    arguments = sign_gateway_list(fleet, release_files)
     daemons = []
     for role in ("gateway", "robot"):
         config = release_files / f"{role}.toml"
@@ -88,7 +101,8 @@ def test_daemons_continue_from_files_of_earlier_release(fleet, release_files):
         for port, address in addresses.items():
             text = text.replace(f'"127.0.0.1:{port}"', f'"{address}"')
         config.write_text(text)
-        daemons.append(fleet.start_process(role, fleet.binary, role, "--config", config))
+        daemons.append(
+            fleet.start_process(role, fleet.binary, role, "--config", config, *arguments))
         daemons[-1].wait_for_log("started with public key")
 
     record = wait_for_record(

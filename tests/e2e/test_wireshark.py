@@ -160,7 +160,7 @@ OPTION_FIELDS = {
     "7d0f 06 0401 0c05 1106 04d00f 089601": {"phase.slot_mask": "5", "phase.hold_wait_ms": "150"},
     "7d0e 0d 0509 048202 0d04 0402 0804": {
         "path_summaries.subflow": "258", "path_summaries.limit_rate": "4"},
-    "7d08 0f 0402 088202": {"operator.presence": "2", "operator.rtt": "258"},
+    "7d08 08 0402 088202": {"operator.presence": "2", "operator.rtt": "258"},
     "7d08 05 0406 fd0100": {"close.reason": "6", "unknown_field": "63"},
 }
 

@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "core/handshake/handshake_packets.h"
-#include "core/membership/gateway_list_text.h"
 #include "core/robot/gateway_table.h"
 #include "endpoint/test_fleet.h"
+#include "membership/test_gateways.h"
 
 namespace mpdgram::endpoint {
 namespace {
@@ -75,25 +75,34 @@ void make_robots_driven(TestFleet& fleet) {
 
 class GatewayFaultTest : public testing::TestWithParam<GatewayFault> {};
 
+/// Returns a list of the gateways of `config` with the given indexes.
+membership::SignedList make_signed_list(const robot::RobotCoreConfig& config, std::uint64_t version,
+                                        const std::vector<std::size_t>& member_indexes,
+                                        const std::vector<std::size_t>& revoked_indexes,
+                                        unsigned authority_number = 0) {
+  membership::GatewayList list{.version = version};
+  for (const std::size_t index : member_indexes) {
+    list.entries.push_back({{config.gateways[index].public_key, config.gateways[index].name}});
+  }
+  for (const std::size_t index : revoked_indexes) {
+    list.revoked_keys.push_back(config.gateways[index].public_key);
+  }
+  return membership::sign_test_list(list, authority_number);
+}
+
 /// The gateways of `config` that are neither members nor revoked become fallbacks.
-void set_confirmed_list(robot::RobotCoreConfig& config,
-                        const std::vector<std::size_t>& member_indexes,
-                        const std::vector<std::size_t>& revoked_indexes) {
+void set_learned_list(robot::RobotCoreConfig& config,
+                      const std::vector<std::size_t>& member_indexes,
+                      const std::vector<std::size_t>& revoked_indexes) {
   std::vector<GatewayAddress> gateways;
   gateways.reserve(config.gateways.size());
   for (const Peer& gateway : config.gateways) {
     gateways.push_back({gateway.public_key, gateway.name});
   }
-  GatewayList list{.version = 1};
-  for (const std::size_t index : member_indexes) {
-    list.gateways.push_back(gateways[index]);
-  }
-  for (const std::size_t index : revoked_indexes) {
-    list.revoked_keys.push_back(gateways[index].public_key);
-  }
-  config.membership = std::make_shared<membership::Membership>(PublicKey{}, gateways);
-  config.membership->handle_list({}, list.gateways[0], membership::format_gateway_list(list));
-  config.membership->handle_answer({}, list.gateways[1], membership::compute_list_id(list));
+  config.membership =
+      std::make_shared<membership::Membership>(gateways, membership::get_test_fleet());
+  config.membership->handle_list(
+      {}, make_signed_list(config, 1, member_indexes, revoked_indexes).bytes);
 }
 
 TEST_P(GatewayFaultTest, RobotsAreResetAndDeliverElsewhereWithinOneSecond) {
@@ -302,18 +311,12 @@ TEST(FailoverTest, GapThatEndsOnLongDeadPathKeepsConnection) {
 TEST(FailoverTest, RevocationEndsHandshakeInProgress) {
   TestFleet fleet{{.gateway_count = 3}};
   robot::RobotCoreConfig& config = fleet.robots[0].config;
-  set_confirmed_list(config, {0, 1, 2}, {});
+  set_learned_list(config, {0, 1, 2}, {});
   fleet.gateways[2].extra_delay = 300ms;
   fleet.filter = [](const TestPacket& packet) { return packet.get_gateway_index() == 2; };
   fleet.start_all(500ms);
 
-  GatewayList list = config.membership->get_directory().get_list();
-  ++list.version;
-  list.revoked_keys = {list.gateways.back().public_key};
-  list.gateways.pop_back();
-  const TimePoint now = fleet.get_time();
-  config.membership->handle_list(now, list.gateways[0], membership::format_gateway_list(list));
-  config.membership->handle_answer(now, list.gateways[1], membership::compute_list_id(list));
+  config.membership->handle_list({}, make_signed_list(config, 2, {0, 1}, {2}).bytes);
   fleet.run_for(3s);
   EXPECT_THAT(fleet.robots[0].find_events<Connected>(), IsEmpty());
   EXPECT_THAT(fleet.gateways[2].find_events<Connected>(), IsEmpty());
@@ -322,26 +325,26 @@ TEST(FailoverTest, RevocationEndsHandshakeInProgress) {
 TEST(FailoverTest, GatewayCannotHideItsRevocationBehindSeriesOfLists) {
   TestFleet fleet{{.robot_count = 12, .gateway_count = 3, .path_delays = {60ms}}};
   for (TestRobot& robot : fleet.robots) {
-    set_confirmed_list(robot.config, {0, 1, 2}, {});
+    set_learned_list(robot.config, {0, 1, 2}, {});
   }
   fleet.start_all(20s);
   ASSERT_GT(std::ranges::count(fleet.robots, 2U, &TestRobot::get_gateway_index), 0);
-  const auto publish_list = [&](std::size_t index, const GatewayList& list) {
+  const auto publish_list = [&](std::size_t index, const membership::SignedList& list) {
     fleet.gateways[index].get_core().publish_gateway_list(fleet.get_time(), list);
     fleet.flush_node(fleet.gateways[index]);
   };
-  GatewayList thief_list = fleet.robots[0].config.membership->get_directory().get_list();
-  const std::vector<GatewayAddress>& gateways = thief_list.gateways;
-  const GatewayList list{2, {gateways[0], gateways[1]}, {gateways[2].public_key}};
+  const robot::RobotCoreConfig& config = fleet.robots[0].config;
+  membership::SignedList thief_list = make_signed_list(config, 1, {0, 1, 2}, {}, 7);
+  const membership::SignedList list = make_signed_list(config, 2, {0, 1}, {2});
   publish_list(0, list);
   publish_list(1, list);
   for (const TimePoint end_time = fleet.get_time() + 5min; fleet.get_time() < end_time;) {
-    thief_list.version += 2;
+    thief_list.id.version += 2;
     publish_list(2, thief_list);
     fleet.run_for(100ms);
   }
   for (const TestRobot& robot : fleet.robots) {
-    EXPECT_EQ(robot.config.membership->get_directory().get_list().version, list.version);
+    EXPECT_EQ(robot.config.membership->get_list_id(), list.id);
     EXPECT_NE(robot.get_gateway_index(), 2U);
   }
 }
@@ -349,13 +352,11 @@ TEST(FailoverTest, GatewayCannotHideItsRevocationBehindSeriesOfLists) {
 TEST(FailoverTest, GatewayCannotHideItsRevocationByInterruptingSearches) {
   TestFleet fleet{{.gateway_count = 3, .path_delays = {5ms}}};
   TestRobot& robot = fleet.robots[0];
-  set_confirmed_list(robot.config, {0, 1, 2}, {});
+  set_learned_list(robot.config, {0, 1, 2}, {});
   fleet.start_all();
   const std::size_t thief_index = robot.get_gateway_index();
-  GatewayList list = robot.config.membership->get_directory().get_list();
-  ++list.version;
-  list.revoked_keys = {list.gateways[thief_index].public_key};
-  list.gateways.erase(list.gateways.begin() + static_cast<std::ptrdiff_t>(thief_index));
+  const membership::SignedList list = make_signed_list(
+      robot.config, 2, {(thief_index + 1) % 3, (thief_index + 2) % 3}, {thief_index});
   for (const std::size_t index : {(thief_index + 1) % 3, (thief_index + 2) % 3}) {
     fleet.gateways[index].extra_delay = 150ms;
     fleet.gateways[index].get_core().publish_gateway_list(fleet.get_time(), list);
@@ -374,7 +375,7 @@ TEST(FailoverTest, GatewayCannotHideItsRevocationByInterruptingSearches) {
 /// The alert MpdgramGatewayUnreachable relies on this.
 TEST(FailoverTest, UnusedGatewayCountsListQueryEveryFiveMinutes) {
   TestFleet fleet{{.gateway_count = 3, .path_delays = {5ms}}};
-  set_confirmed_list(fleet.robots[0].config, {0, 1, 2}, {});
+  set_learned_list(fleet.robots[0].config, {0, 1, 2}, {});
   fleet.start_all();
   auto& gateway = fleet.gateways[(fleet.robots[0].get_gateway_index() + 1) % 3].get_core();
   for (int interval_index = 0; interval_index < 2; ++interval_index) {
@@ -386,7 +387,7 @@ TEST(FailoverTest, UnusedGatewayCountsListQueryEveryFiveMinutes) {
 
 TEST(FailoverTest, GatewayWhoseRepliesAreLostCountsNoListQuery) {
   TestFleet fleet{{.gateway_count = 3, .path_delays = {5ms}}};
-  set_confirmed_list(fleet.robots[0].config, {0, 1, 2}, {});
+  set_learned_list(fleet.robots[0].config, {0, 1, 2}, {});
   fleet.start_all(10min);
   const std::size_t index = (fleet.robots[0].get_gateway_index() + 1) % 3;
   const auto get_query_count = [&] {
@@ -411,7 +412,7 @@ TEST(FailoverTest, SilentFallbacksDoNotDelayMembers) {
   TestFleet fleet{{.robot_count = 6, .gateway_count = 100}};
   fleet.filter = [](const TestPacket& /*packet*/) { return false; };
   for (std::size_t index = 0; index < fleet.robots.size(); ++index) {
-    set_confirmed_list(fleet.robots[index].config, {0, 1, 2}, {});
+    set_learned_list(fleet.robots[index].config, {0, 1, 2}, {});
     fleet.start_robot(index);
   }
   fleet.start_all(6s);
@@ -603,7 +604,7 @@ TEST(FailoverTest, GatewayThatStallsFor100MillisecondsKeepsItsRobots) {
 TEST(FailoverTest, ReachesFallbackSoonAndNeverContactsRetiredGateway) {
   TestFleet fleet{{.gateway_count = 12}};
   TestRobot& robot = fleet.robots[0];
-  set_confirmed_list(robot.config, {0, 3, 4, 5, 6, 7, 8, 9, 10, 11}, {1});
+  set_learned_list(robot.config, {0, 3, 4, 5, 6, 7, 8, 9, 10, 11}, {1});
   fleet.start_traffic(5ms);
   fleet.start_all();
   fleet.filter = [](const TestPacket& packet) {

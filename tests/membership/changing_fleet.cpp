@@ -1,5 +1,7 @@
 #include "membership/changing_fleet.h"
 
+#include "membership/test_gateways.h"
+
 namespace mpdgram::membership {
 namespace {
 
@@ -20,14 +22,15 @@ GatewayAddress ChangingFleet::make_entry(std::size_t host, const PrivateKey& key
 }
 
 void ChangingFleet::start_gateway(std::size_t host, std::vector<PrivateKey> keys,
-                                  const GatewayList& list) {
+                                  const SignedList& list) {
   fleet_.gateways[host].config.private_keys = std::move(keys);
   fleet_.start_gateway(host);
   publish_list(host, list);
 }
 
-void ChangingFleet::publish_list(std::size_t host, const GatewayList& list) {
-  if (endpoint::TestGateway& gateway = fleet_.gateways[host]; gateway.core && list.version != 0) {
+void ChangingFleet::publish_list(std::size_t host, const SignedList& list) {
+  if (endpoint::TestGateway& gateway = fleet_.gateways[host];
+      gateway.core && list.id.version != 0) {
     gateway.get_core().publish_gateway_list(fleet_.get_time(), list);
     fleet_.flush_node(gateway);
   }
@@ -36,7 +39,7 @@ void ChangingFleet::publish_list(std::size_t host, const GatewayList& list) {
 void ChangingFleet::start_robot(const std::vector<GatewayAddress>& configured_gateways) {
   robot::RobotCoreConfig& config = fleet_.robots[0].config;
   config.membership =
-      std::make_shared<Membership>(derive_public_key(config.private_key), configured_gateways,
+      std::make_shared<Membership>(configured_gateways, get_test_fleet(),
                                    config.membership ? config.membership->format_text() : "");
   config.first_epoch += 1'000'000;
   config.gateways.clear();
@@ -68,13 +71,15 @@ void ChangingFleet::run_for(Duration duration) {
 
 bool ChangingFleet::route_packet(endpoint::TestPacket& packet) const {
   std::size_t host = packet.get_gateway_index();
-  if (interception && packet.is_uplink() && host == interception->first) {
-    host = interception->second;
+  if (packet.is_uplink() && interceptions.contains(host)) {
+    host = interceptions.at(host);
     packet.destination = endpoint::get_gateway_address(host);
     // The source port marks the flow, so that only its replies are translated back.
     ++packet.source.port;
   } else if (!packet.is_uplink() && packet.destination != endpoint::get_robot_address(0, 0)) {
-    if (!interception) {
+    const auto interception =
+        std::ranges::find(interceptions, host, [](const auto& entry) { return entry.second; });
+    if (interception == interceptions.end()) {
       return false;
     }
     packet.source = endpoint::get_gateway_address(interception->first);

@@ -13,10 +13,10 @@ class ChangingFleet {
   [[nodiscard]] static GatewayAddress make_entry(std::size_t host, const PrivateKey& key);
 
   /// `keys` has the current key first. The gateway publishes `list`, unless its version is 0.
-  void start_gateway(std::size_t host, std::vector<PrivateKey> keys, const GatewayList& list);
+  void start_gateway(std::size_t host, std::vector<PrivateKey> keys, const SignedList& list);
   void stop_gateway(std::size_t host) { fleet_.gateways[host].core.reset(); }
   /// Does nothing if no gateway runs on `host`.
-  void publish_list(std::size_t host, const GatewayList& list);
+  void publish_list(std::size_t host, const SignedList& list);
 
   /// Starts or restarts the robot, which keeps only the text of its Membership.
   void start_robot(const std::vector<GatewayAddress>& configured_gateways);
@@ -25,16 +25,14 @@ class ChangingFleet {
     return *fleet_.robots[0].config.membership;
   }
   /// Returns the gateway key of each connection since the previous call.
-  [[nodiscard]] std::vector<PublicKey> take_connected_keys() {
-    return std::exchange(connected_keys_, {});
-  }
+  std::vector<PublicKey> take_connected_keys() { return std::exchange(connected_keys_, {}); }
   [[nodiscard]] bool is_connected() const;
 
   void run_for(Duration duration);
 
   std::set<std::size_t> unreachable_hosts;
-  /// The packets for the first host go to the second, which answers in its name.
-  std::optional<std::pair<std::size_t, std::size_t>> interception;
+  /// The packets for each key go to the host that is its value, which answers in its name.
+  std::map<std::size_t, std::size_t> interceptions;
 
  private:
   [[nodiscard]] bool route_packet(endpoint::TestPacket& packet) const;

@@ -2,6 +2,7 @@ import array
 import concurrent.futures
 import math
 import multiprocessing
+import subprocess
 
 import pytest
 
@@ -234,12 +235,22 @@ def test_robot_connects_to_exactly_one_worker(unopened_pair):
     assert sorted(len(worker.get_statistics().connections) for worker in workers) == [0, 0, 1]
 
 
-def test_robot_learns_gateway_list(pair):
-    listed_key, revoked_key = (mpdgram.PrivateKey.generate().derive_public_key() for _ in range(2))
-    gateways = [mpdgram.GatewayAddress(listed_key, pair.gateway.get_listen_address())]
-    with pytest.raises(mpdgram.Error, match="is revoked"):
-        pair.gateway.set_gateway_list(mpdgram.GatewayList(1, gateways, [revoked_key, listed_key]))
-    pair.gateway.set_gateway_list(mpdgram.GatewayList(2**40, gateways, [revoked_key]))
-    pair.drive_until(lambda: get_connection(pair.gateway).gateway_list_version == 2**40)
+def test_robot_learns_signed_gateway_list(unopened_pair, mpdgram_binary, tmp_path):
+    pair, key_path, list_path = unopened_pair, tmp_path / "authority.key", tmp_path / "gateways"
+    output = subprocess.check_output([mpdgram_binary, "keygen", "--authority", key_path], text=True)
+    settings = dict(authorities=[mpdgram.PublicKey.parse(output.strip())], fleet_name="east")
+    pair.open_gateway(**settings)
+    pair.open_robot(**settings)
+    listed_key = mpdgram.PrivateKey.generate().derive_public_key()
+    address = pair.gateway.get_listen_address()
+    list_path.write_text(f"version {2**40}\nfleet east\n{listed_key}@{address} zone=a\n")
+    with pytest.raises(mpdgram.Error, match="not signed.*mpdgram sign"):
+        pair.gateway.set_gateway_list(list_path.read_text())
+
+    subprocess.run([mpdgram_binary, "sign", "--key", key_path, list_path], check=True)
+    pair.gateway.set_gateway_list(list_path.read_text())
+
+    pair.drive_until(lambda: [connection.gateway_list_version for connection
+                              in pair.gateway.get_statistics().connections] == [2**40])
     assert pair.robot.get_statistics().gateway_list_version == 2**40
-    assert pair.robot.get_peer(1) == mpdgram.Peer(gateways[0].address, listed_key)
+    assert pair.robot.get_peer(1) == mpdgram.Peer(address, listed_key)

@@ -31,12 +31,12 @@ TEST(GatewayListScenarioTest, RobotsAndOperatorsFailOverToLearnedGateways) {
   EXPECT_EQ(report.get_on_time_ratio(), 1);
 }
 
-TEST(GatewayListScenarioTest, WrongListOfOneGatewayChangesNothing) {
+TEST(GatewayListScenarioTest, ForgedListOfOneGatewayChangesNothing) {
   const Report report = simulate_list_changes(R"(
     duration_s = 12
     warmup_s = 1
     gateway_list = [{version = 1, members = [0, 1, 2]},
-                    {at_s = 2, gateway = 2, version = 9, members = [2], revoked = [0, 1]}])");
+                    {at_s = 2, gateway = 2, version = 9, members = [2], revoked = [0, 1], forged = true}])");
   EXPECT_EQ(report.get_on_time_ratio(), 1);
   EXPECT_EQ(report.get_number("/resets/robot/revoked"), 0);
 }

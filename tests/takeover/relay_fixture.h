@@ -116,7 +116,8 @@ class FakeGateway : public api::InternalGateway {
   MOCK_METHOD(SocketAddress, get_listen_address, (), (const, override));
   MOCK_METHOD(Result<void>, set_profile, (PeerId, Profile), (override));
   MOCK_METHOD(Result<void>, set_weight, (PeerId, unsigned), (override));
-  MOCK_METHOD(Result<void>, set_gateway_list, (const GatewayList&), (override));
+  MOCK_METHOD(Result<void>, set_gateway_list, (std::string_view), (override));
+  MOCK_METHOD(Result<void>, publish_gateway_list, (const membership::SignedList&), (override));
   MOCK_METHOD(Result<void>, set_robots, (const std::vector<Peer>&), (override));
 
   template <typename Message>

@@ -105,7 +105,7 @@ TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
       {HealthReport{258, {1, 0, 0, 2}, {{3, PathStatus::lossy, 40}}},
        "7d1e 0e 048202 0801 0800 0800 0802 0800 0800 0800 0800 0d06 0403 0808 0c28"},
       {OperatorNotice{OperatorPresence::searching, std::chrono::milliseconds{258}},
-       "7d08 0f 0402 088202"},
+       "7d08 08 0402 088202"},
       {MoveIntent::leave, "7d05 0a 0402"},
       {PathSummaries{{{258, {1, 2, 3, 6}, {LimitSummary::Kind::policed, 4, 5, 7}, 1428}},
                      {std::chrono::milliseconds{8}, std::chrono::milliseconds{9},
@@ -119,7 +119,6 @@ TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
       {PhaseNotice{Phase::flushed, 258, 0, {}, 512}, "7d0b 06 0403 088202 148004"},
       {UnsupportedMessage{200}, "7d06 09 04c801"},
       {GatewayListId{258, {std::byte{9}}}, "7d18 07 048202 0910 09000000000000000000000000000000"},
-      {GatewayListFragment{true, {std::byte{9}}}, "7d08 08 0401 090109"},
       {CloseReason{ResetReason::drained}, "7d05 05 0406"}};
   for (const auto& [option, text] : vectors) {
     EXPECT_EQ(encode_options(option), parse_hex(text)) << text;

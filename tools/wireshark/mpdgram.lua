@@ -345,10 +345,11 @@ option_parsers[125] = define_suboptions({
     describe_varint("phase.unsettled_mask", "Unsettled channels")),
   define_message("list_version", "Gateway List Identifier",
     describe_varint("list_version.version", "Version"),
-    describe_bytes("list_version.digest", "Digest")),
-  define_message("list_fragment", "Gateway List Fragment",
-    describe_varint("list_fragment.last", "Last"),
-    describe_bytes("list_fragment.data", "Encrypted data")),
+    describe_bytes("list_version.digest", "Digest"),
+    describe_bytes("list_version.revoked_authority", "Revoked authority")),
+  define_message("operator", "Operator Notice",
+    describe_varint("operator.presence", "Presence", { [0] = "Absent", "Present", "Searching" }),
+    describe_varint("operator.rtt", "Round-trip time (ms)")),
   define_message("unsupported", "Unsupported Message", describe_varint("unsupported.subtype", "Subtype")),
   define_message("move_intent", "Move Intent", describe_varint("move_intent.intent", "Intent")),
   define_message("services", "Service Notice",
@@ -382,9 +383,6 @@ option_parsers[125] = define_suboptions({
       describe_varint("health.subflow", "Subflow"),
       describe_varint("health.status", "Status", { [8] = "lossy", [9] = "slow" }),
       describe_varint("health.loss", "Loss (%)"))),
-  define_message("operator", "Operator Notice",
-    describe_varint("operator.presence", "Presence", { [0] = "Absent", "Present", "Searching" }),
-    describe_varint("operator.rtt", "Round-trip time (ms)")),
 })
 
 option_parsers[126] = define_option("handshake", "Handshake", define_bytes("handshake.data", "Data"))

@@ -80,6 +80,10 @@ Config read_common_config(const CallerConfig& config) {
       .policy = read_policy(config.policy),
       .log_retention = read_optional_duration<std::chrono::seconds>(config.log_retention_s),
       .capture_file = read_string(config.capture_file),
+      .authorities =
+          read_array(config.authorities, config.authority_count, "authorities",
+                     [](const mpdgram_public_key& key) { return std::bit_cast<PublicKey>(key); }),
+      .fleet_name = read_string(config.fleet_name),
   };
 }
 
@@ -118,13 +122,6 @@ ClientConfig read_client_config(const mpdgram_client_config* caller_config) {
       .reply_timeout = Duration{input.reply_timeout_ns},
       .allows_absent_daemon = input.allows_absent_daemon,
   };
-}
-
-GatewayList read_gateway_list(const mpdgram_gateway_list* caller_list) {
-  const auto input = read_versioned(caller_list, MPDGRAM_GATEWAY_LIST_INIT, "list");
-  return {input.version, read_gateways(input.gateways, input.gateway_count, input.gateway_size),
-          read_array(input.revoked_keys, input.revoked_key_count, "revoked_keys",
-                     [](const mpdgram_public_key& key) { return std::bit_cast<PublicKey>(key); })};
 }
 
 std::vector<Peer> read_robots(const mpdgram_peer* robots, std::size_t robot_count) {

@@ -15,7 +15,6 @@ namespace mpdgram::api::c {
 [[nodiscard]] RobotConfig read_robot_config(const mpdgram_robot_config* caller_config);
 [[nodiscard]] GatewayConfig read_gateway_config(const mpdgram_gateway_config* caller_config);
 [[nodiscard]] ClientConfig read_client_config(const mpdgram_client_config* caller_config);
-[[nodiscard]] GatewayList read_gateway_list(const mpdgram_gateway_list* caller_list);
 [[nodiscard]] std::vector<Peer> read_robots(const mpdgram_peer* robots, std::size_t robot_count);
 
 }  // namespace mpdgram::api::c

@@ -108,10 +108,20 @@ mpdgram_status mpdgram_client_is_gateway_client(const mpdgram_endpoint* client, 
       [&] { *require_pointer(result, "result") = require_client(client).is_gateway_client(); });
 }
 
-mpdgram_status mpdgram_gateway_set_gateway_list(mpdgram_endpoint* gateway,
-                                                const mpdgram_gateway_list* list) {
-  return guard_call(
-      [&] { unwrap_result(require_gateway(gateway).set_gateway_list(read_gateway_list(list))); });
+mpdgram_status mpdgram_gateway_set_signed_list(mpdgram_endpoint* gateway, const char* signed_text) {
+  return guard_call([&] {
+    unwrap_result(
+        require_gateway(gateway).set_gateway_list(require_pointer(signed_text, "signed_text")));
+  });
+}
+
+mpdgram_status mpdgram_gateway_set_gateway_list(mpdgram_endpoint* /*gateway*/,
+                                                const mpdgram_gateway_list* /*list*/) {
+  return guard_call([] {
+    reject_argument("list",
+                    "is not signed; write it to a file, sign that with 'mpdgram sign', set "
+                    "`authorities` on every endpoint, and call mpdgram_gateway_set_signed_list");
+  });
 }
 
 }  // extern "C"

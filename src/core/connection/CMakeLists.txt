@@ -1,1 +1,1 @@
-mpdgram_add_module(connection DEPENDS mpdgram_feedback mpdgram_membership)
+mpdgram_add_module(connection DEPENDS mpdgram_feedback)

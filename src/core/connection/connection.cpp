@@ -219,9 +219,9 @@ void Connection::inherit_paths(TimePoint now, const Connection& previous) {
   }
 }
 
-void Connection::offer_gateway_list(std::shared_ptr<const PublishedGatewayList> list) {
-  // The next maintenance sends it, which spreads a whole fleet's transfers over that interval.
-  state_.gateway_list.offer_list(std::move(list));
+void Connection::offer_gateway_list(const wire::GatewayListId& list_id) {
+  // The next maintenance sends it, which spreads a whole fleet's downloads over that interval.
+  state_.gateway_list.offer_list(list_id);
 }
 
 void Connection::announce_gateway_list(TimePoint now, const wire::GatewayListId& list_id) {
@@ -336,7 +336,8 @@ ConnectionStatistics Connection::get_statistics(TimePoint now) const {
                                   .weight = state_.settings.get_weight()};
   statistics.gateway_list_version =
       state_.gateway_list.get_robot_list_id().value_or(wire::GatewayListId{}).version;
-  statistics.has_conflicting_gateway_list = state_.gateway_list.has_conflict();
+  statistics.has_conflicting_gateway_list =
+      !state_.is_robot() && state_.gateway_list.has_conflict();
   state_.transfer.fill_statistics(now, statistics);
   fill_health(now, statistics);
   for (const Path* path : state_.paths.list_paths()) {

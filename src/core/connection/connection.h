@@ -78,10 +78,10 @@ class Connection {
   /// Repeats `message` until the peer confirms it or a message with the same subject follows.
   void send_message(TimePoint now, const ControlMessage& message);
   /// See GatewayListExchange. A gateway offers its list; the other calls are a robot's.
-  void offer_gateway_list(std::shared_ptr<const PublishedGatewayList> list);
+  void offer_gateway_list(const wire::GatewayListId& list_id);
   void announce_gateway_list(TimePoint now, const wire::GatewayListId& list_id);
-  [[nodiscard]] std::optional<std::string> poll_gateway_list() {
-    return state_.gateway_list.poll_list();
+  [[nodiscard]] std::optional<wire::GatewayListId> poll_offered_gateway_list() {
+    return state_.gateway_list.poll_offer();
   }
   [[nodiscard]] const GatewayListExchange& get_gateway_list_exchange() const {
     return state_.gateway_list;

@@ -61,7 +61,7 @@ struct ConnectionState {
   std::optional<wire::ReaderNotice> reader_notice;  ///< Until it is polled.
   wire::PhaseNotice peer_phase;
   wire::PhaseNotice peer_downlink_phase;
-  GatewayListExchange gateway_list{secret, outbox};
+  GatewayListExchange gateway_list{outbox};
 };
 
 }  // namespace mpdgram::connection

@@ -41,9 +41,6 @@ struct SubjectVisitor {
   Subject operator()(const wire::GatewayListId& /*message*/) const {
     return {Subject::Kind::gateway_list};
   }
-  Subject operator()(const wire::GatewayListFragment& /*message*/) const {
-    return {Subject::Kind::gateway_list};
-  }
 };
 
 }  // namespace

@@ -19,9 +19,9 @@ struct PriorityUpdate {
 
 using ControlMessage =
     std::variant<wire::MpAddAddress, wire::MpRemoveAddress, PriorityUpdate, wire::Setting,
-                 wire::MoveRequest, wire::PhaseNotice, wire::GatewayListId,
-                 wire::GatewayListFragment, wire::MoveIntent, wire::ServiceNotice,
-                 wire::ReaderNotice, wire::PathSummaries, wire::HealthReport, wire::OperatorNotice>;
+                 wire::MoveRequest, wire::PhaseNotice, wire::GatewayListId, wire::MoveIntent,
+                 wire::ServiceNotice, wire::ReaderNotice, wire::PathSummaries, wire::HealthReport,
+                 wire::OperatorNotice>;
 
 /// What a message is about. It supersedes earlier messages with an equal subject.
 struct Subject {

@@ -78,14 +78,10 @@ struct MessageHandler {
   }
 
   void operator()(const wire::GatewayListId& message) const {
-    if (!state.is_robot()) {
-      state.gateway_list.handle_list_id(message);
-    }
-  }
-
-  void operator()(const wire::GatewayListFragment& message) const {
     if (state.is_robot()) {
-      state.gateway_list.handle_fragment(message);
+      state.gateway_list.handle_gateway_list_id(message);
+    } else {
+      state.gateway_list.handle_robot_list_id(message);
     }
   }
 };

@@ -150,7 +150,9 @@ struct MessageEncoder {
 
 std::optional<Transmit> poll_message(TimePoint now, ConnectionState& state,
                                      std::span<std::byte> buffer) {
-  state.gateway_list.queue_fragment();
+  if (!state.is_robot()) {
+    state.gateway_list.queue_offer();
+  }
   ControlOutbox::Entry* entry = state.outbox.find_due_entry(now);
   if (entry == nullptr) {
     return std::nullopt;

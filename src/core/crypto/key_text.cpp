@@ -17,12 +17,30 @@ void wipe_text(std::string& text) {
   wipe_bytes(std::as_writable_bytes(std::span{text}));
 }
 
-std::string encode_key(const KeyBytes& key) {
-  std::string text(kKeyTextSize + 1, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()), to_input_pointer(key), kKeySize);
+std::string encode_base64(std::span<const std::byte> bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()), to_input_pointer(bytes),
+                  static_cast<int>(bytes.size()));
   text.pop_back();
   return text;
 }
+
+std::optional<std::vector<std::byte>> decode_base64(std::string_view text) {
+  std::vector<std::byte> bytes(text.size() / 4 * 3);
+  if (text.size() % 4 != 0 ||
+      EVP_DecodeBlock(to_output_pointer(bytes), to_input_pointer(to_bytes(text)),
+                      static_cast<int>(text.size())) < 0) {
+    return std::nullopt;
+  }
+  for (const std::string_view padding : {"=", "=="}) {
+    if (text.ends_with(padding) && !bytes.empty()) {
+      bytes.pop_back();
+    }
+  }
+  return encode_base64(bytes) == text ? std::optional{std::move(bytes)} : std::nullopt;
+}
+
+std::string encode_key(const KeyBytes& key) { return encode_base64(key); }
 
 bool decode_key(std::string_view text, KeyBytes& key) {
   std::array<std::byte, kKeySize + 1> padded_key{};

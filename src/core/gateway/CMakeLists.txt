@@ -1,1 +1,1 @@
-mpdgram_add_module(gateway DEPENDS mpdgram_handshake mpdgram_load)
+mpdgram_add_module(gateway DEPENDS mpdgram_handshake mpdgram_load mpdgram_membership)

@@ -18,7 +18,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
  public:
   GatewayCoreImpl(const GatewayCoreConfig& config, RandomSource& random)
       : BasicCore(random, config.policy.stated_clock_error, config.robot_count),
-        publisher_(derive_public_key(config.private_keys.front())),
+        publisher_(derive_public_key(config.private_keys.front()), robots_, random),
         load_(get_load_monitor(), get_sessions(), random),
         rebalancer_(get_sessions(), load_, get_active_session_count(), config.worker_count),
         services_(config.service_monitor ? config.service_monitor
@@ -72,7 +72,8 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
 
   std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer) override {
     auto transmit = get_sessions().poll_transmit(now, buffer);
-    return transmit ? transmit : listener_.poll_transmit(buffer);
+    transmit = transmit ? transmit : listener_.poll_transmit(buffer);
+    return transmit ? transmit : publisher_.poll_transmit(buffer);
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
@@ -205,10 +206,10 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     }
   }
 
-  void publish_gateway_list(TimePoint now, const GatewayList& list) override {
+  void publish_gateway_list(TimePoint now, const membership::SignedList& list) override {
     publisher_.set_list(list);
     get_sessions().modify_in_slices(now, [this](TimePoint /*now*/, endpoint::Session& session) {
-      publisher_.offer_list(session);
+      publisher_.announce_list(session);
     });
   }
 
@@ -247,7 +248,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
 
   [[nodiscard]] RobotCounters get_robot_totals() const override {
     RobotCounters totals = get_sessions().get_robot_totals();
-    totals.list_query_count = listener_.get_list_query_count();
+    totals.list_query_count = publisher_.get_query_count();
     return totals;
   }
 
@@ -304,8 +305,8 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     return {};
   }
 
-  GatewayListPublisher publisher_;
   RobotRegistry robots_;
+  GatewayListPublisher publisher_;
   load::LoadController load_;
   Rebalancer rebalancer_;
   std::shared_ptr<ServiceMonitor> services_;

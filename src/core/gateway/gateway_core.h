@@ -16,6 +16,7 @@
 #include "core/gateway/peer_changes.h"
 #include "core/gateway/service_monitor.h"
 #include "core/gateway/service_states.h"
+#include "core/membership/signed_list.h"
 #include "core/wire/capabilities.h"
 #include "mpdgram/gateway.h"
 
@@ -83,7 +84,7 @@ class GatewayCore : public endpoint::EndpointCore {
   virtual void set_readiness(TimePoint now, const ChannelReadiness& readiness) = 0;
   [[nodiscard]] virtual ServiceStates get_service_states() const = 0;
   /// Sends `list` to each robot that has or connects with an older list.
-  virtual void publish_gateway_list(TimePoint now, const GatewayList& list) = 0;
+  virtual void publish_gateway_list(TimePoint now, const membership::SignedList& list) = 0;
 };
 
 /// `random` must outlive the core.

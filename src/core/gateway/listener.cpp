@@ -51,7 +51,7 @@ SocketAddress get_source_host(const ReceivedPacket& packet) {
 Listener::Listener(const GatewayCoreConfig& config, RobotRegistry& robots,
                    endpoint::SessionTable& sessions, load::LoadController& load,
                    const Rebalancer& rebalancer, ServiceMonitor& services,
-                   const GatewayListPublisher& publisher, RandomSource& random)
+                   GatewayListPublisher& publisher, RandomSource& random)
     : robots_(robots),
       sessions_(sessions),
       load_(load),
@@ -85,6 +85,9 @@ std::optional<DropReason> Listener::handle_packet(TimePoint now, const ReceivedP
   }
   if (handshake::is_probe(view)) {
     return handle_probe(input);
+  }
+  if (handshake::is_list_transfer(view)) {
+    return publisher_.handle_part_request(now, packet, view);
   }
   if (header.type != PacketType::reset) {
     send_stateless_reset(input);
@@ -238,13 +241,10 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     return DropReason::unsupported_version;
   }
   if (payload.epoch == handshake::kListQueryEpoch) {
-    list_query_count_ += static_cast<std::uint64_t>(
-        payload.confirms_list_answer && robots_[*robot].identity.role == PeerRole::robot);
-    send_rejection(
-        {.code = handshake::RejectionCode::list_query,
-         .list_id = publisher_.get_list_id(),
-         .list_part = handshake::seal_list_part(payload.header_key, publisher_.get_list_text(),
-                                                payload.list_part_number, random_)});
+    send_rejection({.code = handshake::RejectionCode::list_query,
+                    .list_offer = publisher_.make_offer(input.now, input.packet,
+                                                        input.view.header.connection_id, *robot,
+                                                        payload.header_key)});
     return std::nullopt;
   }
   const bool can_accept = is_accepting_ && has_capacity(*robot);
@@ -390,7 +390,7 @@ std::optional<DropReason> Listener::handle_confirmation(const Input& input,
   record_epoch(robot, setup.config.transfer.epoch);
   sessions_.abort_session(now, std::exchange(robot.standby_id, id), ResetReason::superseded);
   connection.advertise_addresses(now, advertised_addresses_);
-  publisher_.offer_list(session);
+  publisher_.announce_list(session);
   sessions_.commit_session(now, id);
   half_open_.confirm_handshake(handshake);
   return std::nullopt;

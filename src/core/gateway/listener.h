@@ -20,7 +20,7 @@ class Listener {
   /// All but `config` must outlive the listener.
   Listener(const GatewayCoreConfig& config, RobotRegistry& robots, endpoint::SessionTable& sessions,
            load::LoadController& load, const Rebalancer& rebalancer, ServiceMonitor& services,
-           const GatewayListPublisher& publisher, RandomSource& random);
+           GatewayListPublisher& publisher, RandomSource& random);
 
   [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                         const wire::PacketView& view);
@@ -34,8 +34,6 @@ class Listener {
   void cancel_handshake(PeerId robot) { half_open_.remove_handshakes(robot); }
   /// Cancels all handshakes, and rejects later ones as `draining`.
   void stop_accepting();
-  /// Returns how many queries of robots for the gateway list have confirmed an earlier answer.
-  [[nodiscard]] std::uint64_t get_list_query_count() const { return list_query_count_; }
 
  private:
   /// The packet being handled.
@@ -78,7 +76,7 @@ class Listener {
   load::LoadController& load_;
   const Rebalancer& rebalancer_;
   ServiceMonitor& services_;
-  const GatewayListPublisher& publisher_;
+  GatewayListPublisher& publisher_;
   RandomSource& random_;
   EpochHistory* epoch_history_;
   std::vector<handshake::GatewayKey> keys_;
@@ -88,7 +86,6 @@ class Listener {
   std::size_t worker_index_;
   std::size_t worker_count_;
   bool is_accepting_ = true;
-  std::uint64_t list_query_count_ = 0;
   handshake::CookieIssuer cookies_;
   HalfOpenTable half_open_;
   RateLimiter reply_limiter_;

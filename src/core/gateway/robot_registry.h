@@ -19,6 +19,7 @@ struct RobotRecord {
   /// and only decides a Request's Freshness.
   Epoch highest_requested_epoch = 0;
   std::array<RateLimiter, 2> handshake_limiters;  ///< Indexed by Freshness.
+  RateLimiter part_request_limiter;               ///< For downloads of the gateway list.
   endpoint::Destination destination;
   /// The connection that replaces that of `destination` if the robot activates it.
   ConnectionId standby_id{};

@@ -6,7 +6,7 @@
 
 #include "base/path_slot.h"
 #include "core/handshake/handshake_payloads.h"
-#include "core/handshake/list_part.h"
+#include "core/handshake/list_offer.h"
 #include "core/subflow/feature_negotiation.h"
 #include "core/wire/multipath_options.h"
 
@@ -46,14 +46,13 @@ constexpr wire::EnumRange<RejectionCode> get_enum_range(RejectionCode /*value*/)
 
 struct Rejection {
   RejectionCode code = RejectionCode::unauthorized;
-  Epoch highest_epoch = 0;      ///< For `stale_epoch`: the robot must exceed it.
-  wire::GatewayListId list_id;  ///< For `list_query`: the list that the gateway publishes.
-  SealedListPart list_part;     ///< For `list_query`: the requested part of that list.
+  Epoch highest_epoch = 0;  ///< For `stale_epoch`: the robot must exceed it.
+  ListOffer list_offer;     ///< For `list_query`.
 
   [[nodiscard]] bool is_valid() const { return highest_epoch <= kMaxRememberedEpoch; }
   using Fields =
       wire::FieldList<wire::Field<1, &Rejection::code>, wire::Field<2, &Rejection::highest_epoch>,
-                      wire::Field<3, &Rejection::list_id>, wire::Field<4, &Rejection::list_part>>;
+                      wire::Field<3, &Rejection::list_offer>>;
 };
 
 /// Returns the MP_KEY option whose key data is the start of `noise_message`.

@@ -58,12 +58,8 @@ struct RequestPayload {
   /// Set if the robot has a working gateway, and moves only because that sent it a migration offer.
   std::optional<MigrationOffer> migration_offer;
   SoftwareVersion software_version = get_software_version();
-  /// With kListQueryEpoch: the part of the list to return, counted from 1, or 0 for none.
-  std::uint32_t list_part_number = 0;
   /// Set until a gateway has compared an epoch of this process with its wall clock.
   bool is_epoch_unverified = false;
-  /// With kListQueryEpoch: the robot has received this gateway's answer to its previous query.
-  bool confirms_list_answer = false;
   wire::Capabilities capabilities = wire::get_own_capabilities();
 
   [[nodiscard]] bool is_valid() const;
@@ -73,10 +69,8 @@ struct RequestPayload {
                                  wire::Field<4, &RequestPayload::header_key, AsKeyBytes>,
                                  wire::Field<5, &RequestPayload::migration_offer>,
                                  wire::Field<6, &RequestPayload::software_version>,
-                                 wire::Field<7, &RequestPayload::list_part_number>,
-                                 wire::Field<8, &RequestPayload::is_epoch_unverified>,
-                                 wire::Field<9, &RequestPayload::confirms_list_answer>,
-                                 wire::Field<10, &RequestPayload::capabilities>>;
+                                 wire::Field<7, &RequestPayload::is_epoch_unverified>,
+                                 wire::Field<8, &RequestPayload::capabilities>>;
 };
 
 struct ResponsePayload {

@@ -9,11 +9,14 @@
 namespace mpdgram::membership {
 namespace {
 
-template <typename Element>
-void move_to_front(std::vector<Element>& elements, const Element& element) {
-  std::erase(elements, element);
-  elements.insert(elements.begin(), element);
-  elements.resize(std::min(elements.size(), kMaxGatewayListSize));
+/// Of the former gateways, and of the verified ones.
+constexpr std::size_t kMaxFallbackCount = 128;
+constexpr std::size_t kMaxRetiredKeyCount = 4 * kMaxGatewayListSize;
+
+void move_to_front(std::vector<GatewayAddress>& gateways, const GatewayAddress& gateway) {
+  std::erase(gateways, gateway);
+  gateways.insert(gateways.begin(), gateway);
+  gateways.resize(std::min(gateways.size(), kMaxFallbackCount));
 }
 
 }  // namespace
@@ -29,108 +32,102 @@ std::optional<std::size_t> find_same_gateway(std::span<const GatewayAddress> ent
 }
 
 void GatewayDirectory::parse_line(std::string_view line) {
-  const auto append_valid = [](auto& elements, const auto& result) {
-    if (result) {
-      elements.push_back(*result);
-    }
-  };
   const auto [keyword, value] = split_keyword(line);
-  if (keyword == "former") {
-    append_valid(former_gateways_, parse_gateway_entry(value));
-  } else if (keyword == "verified") {
-    append_valid(verified_gateways_, parse_gateway_entry(value));
+  if (keyword == "former" || keyword == "verified") {
+    if (const auto gateway = parse_gateway_entry(value)) {
+      (keyword == "former" ? former_gateways_ : verified_gateways_).push_back(*gateway);
+    }
   } else if (keyword == "retired") {
-    append_valid(retired_keys_, parse_public_key(value));
-  } else {
-    static_cast<void>(parse_gateway_list_line(line, list_));
+    if (const auto key = parse_public_key(value); key && retired_keys_.insert(*key).second) {
+      retirement_order_.push_back(*key);
+    }
+  } else if (const auto gateway = parse_gateway_entry(line)) {
+    members_.try_emplace(*gateway);
   }
 }
 
-void GatewayDirectory::clear_version() {
-  list_.version = 0;
-  list_.revoked_keys.clear();
-}
-
 std::string GatewayDirectory::format_text() const {
-  std::string text = format_gateway_list(list_);
+  std::string text;
+  for (const auto& [gateway, placement] : members_) {
+    text += format_gateway_entry(gateway) + '\n';
+  }
   for (const GatewayAddress& gateway : former_gateways_) {
     text += fmt::format("former {}\n", format_gateway_entry(gateway));
   }
   for (const GatewayAddress& gateway : verified_gateways_) {
     text += fmt::format("verified {}\n", format_gateway_entry(gateway));
   }
-  for (const PublicKey& key : retired_keys_) {
+  for (const PublicKey& key : retirement_order_) {
     text += fmt::format("retired {}\n", to_string(key));
   }
   return text;
 }
 
 void GatewayDirectory::adopt_list(const GatewayList& list) {
-  for (const GatewayAddress& gateway : list.gateways) {
-    std::erase(former_gateways_, gateway);
-    std::erase(retired_keys_, gateway.public_key);
-    std::erase(list_.gateways, gateway);
+  const auto previous_members = std::exchange(members_, {});
+  for (const ListEntry& entry : list.entries) {
+    members_.emplace(entry.gateway, parse_placement(entry).value_or(Placement{}));
+    retired_keys_.erase(entry.gateway.public_key);
   }
-  for (const GatewayAddress& omitted_gateway : list_.gateways) {
-    move_to_front(former_gateways_, omitted_gateway);
+  std::erase_if(retirement_order_,
+                [&](const PublicKey& key) { return !retired_keys_.contains(key); });
+  std::erase_if(former_gateways_,
+                [&](const GatewayAddress& gateway) { return members_.contains(gateway); });
+  for (const auto& [gateway, placement] : previous_members) {
+    add_fallback(gateway);
   }
-  list_ = list;
+  retire_keys(list.revoked_keys);
 }
 
-void GatewayDirectory::add_retired_keys(std::span<const PublicKey> keys) {
-  for (const PublicKey& key : keys) {
-    if (retired_keys_.size() < kMaxGatewayListSize && !is_listed(key) &&
-        std::ranges::count(retired_keys_, key) == 0) {
-      remove_fallbacks(key);
-      retired_keys_.push_back(key);
-    }
+void GatewayDirectory::retire_keys(std::span<const PublicKey> keys) {
+  const std::set<PublicKey> new_keys{keys.begin(), keys.end()};
+  std::erase_if(retirement_order_, [&](const PublicKey& key) { return new_keys.contains(key); });
+  retirement_order_.insert(retirement_order_.begin(), new_keys.begin(), new_keys.end());
+  retired_keys_.insert(new_keys.begin(), new_keys.end());
+  for (; retirement_order_.size() > kMaxRetiredKeyCount; retirement_order_.pop_back()) {
+    const PublicKey& key = retirement_order_.back();
+    const auto has_key = [&](const GatewayAddress& gateway) { return gateway.public_key == key; };
+    std::erase_if(former_gateways_, has_key);
+    std::erase_if(verified_gateways_, has_key);
+    retired_keys_.erase(key);
   }
 }
 
-void GatewayDirectory::record_connection(const GatewayAddress& gateway) {
+void GatewayDirectory::add_fallback(const GatewayAddress& gateway) {
+  if (!members_.contains(gateway)) {
+    move_to_front(former_gateways_, gateway);
+  }
+}
+
+bool GatewayDirectory::record_connection(const GatewayAddress& gateway) {
   // A gateway that only the configuration names is not kept: deleting it there must take effect.
-  // A known one keeps its position, so that the periodic queries do not rewrite the file.
-  if (has_gateway(gateway) && std::ranges::count(verified_gateways_, gateway) == 0) {
-    move_to_front(verified_gateways_, gateway);
+  // A known one keeps its position, so that a move does not rewrite the file.
+  if (!has_gateway(gateway) || std::ranges::count(verified_gateways_, gateway) > 0) {
+    return false;
   }
-  if (!is_listed(gateway.public_key)) {
-    return;
-  }
-  for (const PublicKey& key : list_.revoked_keys) {
-    remove_fallbacks(key);
-    move_to_front(retired_keys_, key);
-  }
+  move_to_front(verified_gateways_, gateway);
+  return true;
 }
 
-bool GatewayDirectory::is_listed(const PublicKey& key) const {
-  return std::ranges::count(list_.gateways, key, &GatewayAddress::public_key) > 0;
-}
-
-void GatewayDirectory::remove_fallbacks(const PublicKey& key) {
-  const auto has_key = [&](const GatewayAddress& gateway) { return gateway.public_key == key; };
-  std::erase_if(former_gateways_, has_key);
-  std::erase_if(verified_gateways_, has_key);
+bool GatewayDirectory::has_member_key(const PublicKey& key) const {
+  const auto member = members_.lower_bound({key, ""});
+  return member != members_.end() && member->first.public_key == key;
 }
 
 bool GatewayDirectory::has_gateway(const GatewayAddress& gateway) const {
-  return std::ranges::count(list_.gateways, gateway) > 0 ||
-         std::ranges::count(verified_gateways_, gateway) > 0 ||
+  return members_.contains(gateway) || std::ranges::count(verified_gateways_, gateway) > 0 ||
          std::ranges::count(former_gateways_, gateway) > 0;
 }
 
 std::vector<GatewayAddress> GatewayDirectory::list_gateways() const {
-  std::vector<GatewayAddress> gateways = list_.gateways;
+  std::vector<GatewayAddress> gateways;
+  gateways.reserve(members_.size() + verified_gateways_.size() + former_gateways_.size());
+  for (const auto& [gateway, placement] : members_) {
+    gateways.push_back(gateway);
+  }
   gateways.insert(gateways.end(), verified_gateways_.begin(), verified_gateways_.end());
   gateways.insert(gateways.end(), former_gateways_.begin(), former_gateways_.end());
   return gateways;
-}
-
-MembershipState GatewayDirectory::get_membership_state(const GatewayAddress& gateway) const {
-  using enum MembershipState;
-  if (std::ranges::count(retired_keys_, gateway.public_key) > 0) {
-    return retired;
-  }
-  return list_.version == 0 || std::ranges::count(list_.gateways, gateway) > 0 ? member : fallback;
 }
 
 }  // namespace mpdgram::membership

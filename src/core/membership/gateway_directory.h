@@ -1,17 +1,19 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string_view>
 
-#include "mpdgram/gateway_list.h"
+#include "core/membership/list_content.h"
 
 namespace mpdgram::membership {
 
 enum class MembershipState : std::uint8_t {
   member,
   fallback,  ///< Contacted after members, and only by a robot that must move.
-  retired,   ///< Never contacted.
+  retired,   ///< Only asked for its list, which may reinstate it.
 };
 
 /// Returns the index of the first of `entries` with the key of `gateway`, or else with its address.
@@ -19,45 +21,39 @@ enum class MembershipState : std::uint8_t {
 [[nodiscard]] std::optional<std::size_t> find_same_gateway(std::span<const GatewayAddress> entries,
                                                            const GatewayAddress& gateway);
 
-/// The gateways that a series of lists has named.
+/// The gateways and revocations of a series of lists.
 ///
-/// Even a list that all gateways publish may have typing errors, so it only sets preferences: the
-/// gateways that it omits remain as fallbacks. Its revocations apply once one of its keys has
-/// authenticated itself, which proves that the list leaves a way to connect.
+/// A signed list may have typing errors, so the gateways that it omits remain as fallbacks. A
+/// revocation lasts until a list names the key again.
 class GatewayDirectory {
  public:
-  /// Takes one line of format_text, and ignores an invalid one.
+  /// Takes one line of format_text, and ignores any other.
   void parse_line(std::string_view line);
+  /// Omits the attributes of the members, which only adopt_list sets.
   [[nodiscard]] std::string format_text() const;
-  /// Keeps the gateways, but makes every list newer than the present one.
-  void clear_version();
 
+  /// `list` must be valid.
   void adopt_list(const GatewayList& list);
-  /// Retires those of `keys` that the list does not name, as far as they displace no other key.
-  void add_retired_keys(std::span<const PublicKey> keys);
-  /// Records that `gateway` has authenticated itself.
-  void record_connection(const GatewayAddress& gateway);
+  void retire_keys(std::span<const PublicKey> keys);
+  void add_fallback(const GatewayAddress& gateway);
+  /// Records that `gateway` has authenticated itself. Returns true if that is a change.
+  bool record_connection(const GatewayAddress& gateway);
 
-  /// The version is 0 if there is no list.
-  [[nodiscard]] const GatewayList& get_list() const { return list_; }
-  [[nodiscard]] const std::vector<PublicKey>& get_retired_keys() const { return retired_keys_; }
+  [[nodiscard]] const std::map<GatewayAddress, Placement>& get_members() const { return members_; }
+  [[nodiscard]] bool has_member_key(const PublicKey& key) const;
+  [[nodiscard]] const std::set<PublicKey>& get_retired_keys() const { return retired_keys_; }
   /// Returns true if list_gateways has `gateway`.
   [[nodiscard]] bool has_gateway(const GatewayAddress& gateway) const;
-  /// Returns the members and then the fallbacks, with possible repetitions.
+  /// Returns the members and then the gateways of earlier lists, with possible repetitions.
   [[nodiscard]] std::vector<GatewayAddress> list_gateways() const;
-  /// Without a list, every gateway is a member.
-  [[nodiscard]] MembershipState get_membership_state(const GatewayAddress& gateway) const;
-  friend bool operator==(const GatewayDirectory&, const GatewayDirectory&) = default;
 
  private:
-  [[nodiscard]] bool is_listed(const PublicKey& key) const;
-  void remove_fallbacks(const PublicKey& key);
-
-  GatewayList list_;
+  std::map<GatewayAddress, Placement> members_;
+  std::set<PublicKey> retired_keys_;
   // The following are bounded, and have the most recent element first.
   std::vector<GatewayAddress> former_gateways_;    ///< Those of earlier lists.
   std::vector<GatewayAddress> verified_gateways_;  ///< No series of lists can displace these.
-  std::vector<PublicKey> retired_keys_;            ///< The revocations that apply.
+  std::vector<PublicKey> retirement_order_;        ///< Of `retired_keys_`.
 };
 
 }  // namespace mpdgram::membership

@@ -1,33 +1,34 @@
 #include "core/membership/gateway_groups.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace mpdgram::membership {
 
 GatewayGroups::GatewayGroups(std::span<const GatewayAddress> configured_gateways)
-    : entries_(configured_gateways.begin(), configured_gateways.end()),
-      groups_(entries_.size()),
-      group_count_(entries_.size()) {
-  std::iota(groups_.begin(), groups_.end(), 0);
+    : entries_(configured_gateways.begin(), configured_gateways.end()) {
+  for (const GatewayAddress& gateway : entries_) {
+    indexes_.emplace(gateway, group_count_);
+    groups_.push_back(group_count_++);
+  }
 }
 
 std::size_t GatewayGroups::assign_group(const GatewayAddress& gateway,
-                                        std::span<const GatewayAddress> listed_gateways) {
-  if (const auto entry = std::ranges::find(entries_, gateway); entry != entries_.end()) {
-    return groups_[entry - entries_.begin()];
+                                        const GatewayDirectory& directory) {
+  if (const auto [entry, is_new] = indexes_.try_emplace(gateway, entries_.size()); !is_new) {
+    return groups_[entry->second];
   }
   const auto index = find_same_gateway(entries_, gateway);
-  const bool is_known = index && !(std::ranges::count(listed_gateways, gateway) > 0 &&
-                                   has_other_gateway(groups_[*index], gateway, listed_gateways));
+  const bool is_known = index && !(directory.get_members().contains(gateway) &&
+                                   has_other_gateway(groups_[*index], gateway, directory));
   entries_.push_back(gateway);
   groups_.push_back(is_known ? groups_[*index] : group_count_++);
   return groups_.back();
 }
 
 bool GatewayGroups::has_other_gateway(std::size_t group, const GatewayAddress& gateway,
-                                      std::span<const GatewayAddress> listed_gateways) const {
-  return std::ranges::any_of(listed_gateways, [&](const GatewayAddress& other) {
+                                      const GatewayDirectory& directory) const {
+  return std::ranges::any_of(directory.get_members(), [&](const auto& member) {
+    const GatewayAddress& other = member.first;
     const auto entry = std::ranges::find(entries_, other.public_key, &GatewayAddress::public_key);
     return other != gateway && entry != entries_.end() &&
            groups_[entry - entries_.begin()] == group;

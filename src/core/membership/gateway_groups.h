@@ -12,20 +12,20 @@ class GatewayGroups {
   explicit GatewayGroups(std::span<const GatewayAddress> configured_gateways = {});
 
   /// Returns the group of `gateway`: that of an entry with its key or address, or else a new one.
-  /// If `listed_gateways` has `gateway`, it does not join the group of another gateway there.
-  std::size_t assign_group(const GatewayAddress& gateway,
-                           std::span<const GatewayAddress> listed_gateways = {});
+  /// A member of `directory` does not join the group of another member.
+  std::size_t assign_group(const GatewayAddress& gateway, const GatewayDirectory& directory);
   /// Returns the best membership state of an entry of `group`.
   [[nodiscard]] MembershipState get_membership_state(std::size_t group,
                                                      const Membership& membership) const;
 
  private:
-  /// Returns true if `group` has the key of one of `listed_gateways` other than `gateway`.
+  /// Returns true if `group` has the key of a member of `directory` other than `gateway`.
   [[nodiscard]] bool has_other_gateway(std::size_t group, const GatewayAddress& gateway,
-                                       std::span<const GatewayAddress> listed_gateways) const;
+                                       const GatewayDirectory& directory) const;
 
   std::vector<GatewayAddress> entries_;
-  std::vector<std::size_t> groups_;  ///< Of each entry.
+  std::vector<std::size_t> groups_;                ///< Of each entry.
+  std::map<GatewayAddress, std::size_t> indexes_;  ///< The inverse of `entries_`.
   std::size_t group_count_ = 0;
 };
 

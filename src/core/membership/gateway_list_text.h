@@ -1,44 +1,40 @@
 #pragma once
 
-// A gateway list as text, which is the same in the gateways file and on the wire:
+// A gateway list as the text file that people edit. The signature covers what the lines state, and
+// not their order, comments, white space or line endings.
 //
 //     version 7
-//     PUBLIC_KEY@HOST:PORT
+//     fleet NAME
+//     PUBLIC_KEY@HOST:PORT zone=NAME region=NAME weight=NUMBER
 //     revoked PUBLIC_KEY
+//     revoked-authority PUBLIC_KEY
+//     signature AUTHORITY_PUBLIC_KEY VERSION BASE64
 
 #include <string_view>
 #include <utility>
 
-#include "core/wire/control_options.h"
-#include "mpdgram/gateway_list.h"
+#include "core/membership/signed_list.h"
 
 namespace mpdgram::membership {
 
-/// Compares as serial numbers (RFC 1982), so that a mistaken version always has a successor. The
-/// version 0 stands for no list.
-[[nodiscard]] constexpr bool is_newer_version(std::uint64_t version, std::uint64_t reference) {
-  return version != 0 && (reference == 0 || static_cast<std::int64_t>(version - reference) > 0);
-}
+inline constexpr std::size_t kMaxListTextSize = 1 << 20;
+/// sign_list_text accepts a greater version only as the successor of a signed one, so the versions
+/// cannot run out.
+inline constexpr std::uint64_t kMaxChosenVersion = INT64_MAX;
 
-/// Parses "PUBLIC_KEY@HOST:PORT".
-[[nodiscard]] Result<GatewayAddress> parse_gateway_entry(std::string_view text);
-[[nodiscard]] std::string format_gateway_entry(const GatewayAddress& gateway);
+enum class UnknownFieldPolicy : std::uint8_t { reject, accept };
 
 /// Returns the first word of `line`, and the text after it.
 [[nodiscard]] std::pair<std::string_view, std::string_view> split_keyword(std::string_view line);
-/// Adds what `line` states to `list`.
-[[nodiscard]] Result<void> parse_gateway_list_line(std::string_view line, GatewayList& list);
 
-[[nodiscard]] Result<void> validate_gateway_list(const GatewayList& list);
-/// Fails unless `list` is valid, and equal to `previous_list` or newer.
-[[nodiscard]] Result<void> validate_successor(const GatewayList& list,
-                                              const GatewayList& previous_list);
+// The error messages of both functions start with `source_name`.
 
-/// Returns a valid list. Error messages start with `source_name`.
-[[nodiscard]] Result<GatewayList> parse_gateway_list(std::string_view text,
-                                                     std::string_view source_name);
-[[nodiscard]] std::string format_gateway_list(const GatewayList& list);
-/// Lists that differ only in the order of their lines have the same identifier.
-[[nodiscard]] wire::GatewayListId compute_list_id(GatewayList list);
+[[nodiscard]] Result<SignedList> parse_signed_list(std::string_view text,
+                                                   std::string_view source_name);
+/// Returns `text` with a current signature line. If the list has changed since its last signature,
+/// and its version has not, it also increments that.
+[[nodiscard]] Result<std::string> sign_list_text(
+    std::string_view text, std::string_view source_name, const crypto::SigningKey& key,
+    UnknownFieldPolicy unknown_field_policy = UnknownFieldPolicy::reject);
 
 }  // namespace mpdgram::membership

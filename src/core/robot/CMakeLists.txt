@@ -1,1 +1,1 @@
-mpdgram_add_module(robot DEPENDS mpdgram_endpoint mpdgram_handshake)
+mpdgram_add_module(robot DEPENDS mpdgram_endpoint mpdgram_handshake mpdgram_membership)

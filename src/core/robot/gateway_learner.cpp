@@ -7,20 +7,18 @@ namespace {
 
 /// Bounds the memory that lists can take. A restart reclaims the PeerIds of forgotten gateways.
 constexpr std::size_t kMaxPeerCount = 8 * kMaxGatewayListSize;
-/// Each later generation has its own limit, so that a thief's lists leave space for the fleet's.
-constexpr std::size_t kMaxUnconfirmedPeerCount = 2 * kMaxGatewayListSize;
 /// An endpoint with no other gateway is an operator's link. It keeps a revoked gateway for this
-/// time, in which its robot confirms the list too and leaves, so that the commands do not stop.
+/// time, in which its robot learns the list too and leaves, so that the commands do not stop.
 constexpr Duration kSoleGatewayRevocationDelay = std::chrono::seconds{3};
 
 }  // namespace
 
-GatewayLearner::GatewayLearner(TimePoint now, const RobotCoreConfig& config,
-                               const LocalPaths& paths, endpoint::SessionTable& sessions,
-                               RandomSource& random)
-    : config_(config), sessions_(sessions), poller_(now, config, paths, random) {
+GatewayLearner::GatewayLearner(const RobotCoreConfig& config, const LocalPaths& paths,
+                               endpoint::SessionTable& sessions, RandomSource& random)
+    : config_(config), sessions_(sessions), poller_(config, paths, gateways_, random) {
   for (const Peer& gateway : config.gateways) {
     gateways_.push_back({gateway.public_key, gateway.name});
+    peers_.emplace(gateways_.back(), static_cast<PeerId>(gateways_.size() - 1));
   }
 }
 
@@ -37,16 +35,22 @@ std::optional<std::vector<KnownGateway>> GatewayLearner::update_gateways(
       config_.membership->handle_connection(get_gateway(*current_gateway_));
     }
   }
+  if (current_gateway_ != previous_gateway) {
+    poller_.set_connected_gateway(now, current_gateway_);
+  }
   exchange_lists(now, current, standby_id);
   if (current_gateway_ == previous_gateway && now < revocation_time_ &&
       applied_revision_ == config_.membership->get_revision()) {
     return std::nullopt;
   }
-  applied_revision_ = config_.membership->get_revision();
-  list_version_ = config_.membership->get_directory().get_list().version;
-  confirmed_list_id_ = config_.membership->get_durable_list_id();
-  update_witnesses(now);
-  exchange_lists(now, current, standby_id);
+  if (const std::uint64_t revision = config_.membership->get_revision();
+      std::exchange(applied_revision_, revision) != revision) {
+    list_version_ = config_.membership->get_list_version();
+    durable_list_id_ = config_.membership->get_durable_list_id();
+    add_gateways();
+    poller_.set_gateways(now, peers_);
+    exchange_lists(now, current, standby_id);
+  }
   std::vector<KnownGateway> table = make_table();
   abort_retired_sessions(now, table);
   return table;
@@ -84,13 +88,13 @@ void GatewayLearner::exchange_lists(TimePoint now, const endpoint::Session* curr
 
 void GatewayLearner::exchange_list(TimePoint now, const endpoint::Session& source) {
   const auto& exchange = source.get_connection().get_gateway_list_exchange();
-  if (!exchange.has_list() && exchange.get_robot_list_id() == confirmed_list_id_) {
+  if (!exchange.has_new_offer() && exchange.get_robot_list_id() == durable_list_id_) {
     return;
   }
   sessions_.modify_session(now, source.get_id(), [&](endpoint::Session& session) {
-    session.get_connection().announce_gateway_list(now, confirmed_list_id_);
-    if (const auto text = session.get_connection().poll_gateway_list()) {
-      config_.membership->handle_list(now, get_gateway(session.get_peer()), *text);
+    session.get_connection().announce_gateway_list(now, durable_list_id_);
+    if (const auto list_id = session.get_connection().poll_offered_gateway_list()) {
+      poller_.handle_announcement(now, session.get_peer(), *list_id);
     }
   });
 }
@@ -100,7 +104,8 @@ std::vector<KnownGateway> GatewayLearner::make_table() const {
   table.reserve(gateways_.size());
   for (const GatewayAddress& gateway : gateways_) {
     const Peer identity{gateway.address, gateway.public_key};
-    table.push_back({identity, config_.membership->get_membership_state(gateway)});
+    table.push_back({identity, config_.membership->get_membership_state(gateway),
+                     config_.membership->get_placement(gateway)});
   }
   if (!current_gateway_) {
     return table;
@@ -113,33 +118,19 @@ std::vector<KnownGateway> GatewayLearner::make_table() const {
         table[index].membership_state == MembershipState::member &&
         membership::find_same_gateway({&gateways_[index], 1}, gateways_[current_index])) {
       std::swap(table[index].membership_state, table[current_index].membership_state);
+      std::swap(table[index].placement, table[current_index].placement);
     }
   }
   return table;
 }
 
-void GatewayLearner::update_witnesses(TimePoint now) {
-  std::vector<ListPoller::Target> targets;
-  for (const membership::Witness& witness : config_.membership->get_witnesses()) {
-    const std::size_t index = std::ranges::find(gateways_, witness.gateway) - gateways_.begin();
-    std::size_t& peer_count = peer_counts_.at(witness.generation_index);
-    if (index == gateways_.size() &&
-        peer_count < (witness.generation_index == 0 ? kMaxPeerCount : kMaxUnconfirmedPeerCount) &&
-        (!config_.is_in_scope || config_.is_in_scope(witness.gateway))) {
-      gateways_.push_back(witness.gateway);
-      ++peer_count;
+void GatewayLearner::add_gateways() {
+  for (const GatewayAddress& gateway : config_.membership->get_gateways()) {
+    if (gateways_.size() < kMaxPeerCount && !peers_.contains(gateway) &&
+        (!config_.is_in_scope || config_.is_in_scope(gateway))) {
+      peers_.emplace(gateway, static_cast<PeerId>(gateways_.size()));
+      gateways_.push_back(gateway);
     }
-    if (index < gateways_.size()) {
-      targets.push_back({static_cast<PeerId>(index), witness});
-    }
-  }
-  poller_.set_targets(now, targets);
-}
-
-void GatewayLearner::handle_timeout(TimePoint now) {
-  if (config_.membership) {
-    config_.membership->handle_timeout(now);
-    poller_.handle_timeout(now);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <map>
 #include <vector>
 
 #include "core/endpoint/session_table.h"
@@ -9,29 +9,28 @@
 
 namespace mpdgram::robot {
 
-/// Connects one robot core to its Membership: it passes on the lists of the current gateway and of
-/// the standby, asks the witnesses for theirs, and derives the core's gateway table.
+/// Connects one robot core to its Membership: it exchanges list identifiers with the current
+/// gateway and the standby, runs the ListPoller, and derives the core's gateway table.
 class GatewayLearner {
  public:
   /// The references must outlive the learner.
-  GatewayLearner(TimePoint now, const RobotCoreConfig& config, const LocalPaths& paths,
+  GatewayLearner(const RobotCoreConfig& config, const LocalPaths& paths,
                  endpoint::SessionTable& sessions, RandomSource& random);
 
   /// Returns the gateway table if it may have changed. Aborts the sessions of retired gateways.
   [[nodiscard]] std::optional<std::vector<KnownGateway>> update_gateways(
       TimePoint now, ConnectionId current_id, std::optional<ConnectionId> standby_id);
-  /// Returns false if the packet is not the reply to a query.
+  /// Returns false if the packet belongs to no query.
   [[nodiscard]] bool handle_packet(TimePoint now, const ReceivedPacket& packet,
                                    const wire::PacketView& view) {
     return poller_.handle_packet(now, packet, view);
   }
-  void handle_timeout(TimePoint now);
+  void handle_timeout(TimePoint now) { poller_.handle_timeout(now); }
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer) {
     return poller_.poll_transmit(now, buffer);
   }
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min({poller_.get_next_timeout(), revocation_time_,
-                     config_.membership ? config_.membership->get_next_timeout() : kNever});
+    return std::min(poller_.get_next_timeout(), revocation_time_);
   }
   /// Returns the version of the list in use, or 0.
   [[nodiscard]] std::uint64_t get_list_version() const { return list_version_; }
@@ -49,22 +48,22 @@ class GatewayLearner {
                       std::optional<ConnectionId> standby_id);
   void exchange_list(TimePoint now, const endpoint::Session& source);
   void abort_retired_sessions(TimePoint now, std::span<const KnownGateway> table);
-  /// Gives each witness in the scope of this core a PeerId, and passes them to the poller.
-  void update_witnesses(TimePoint now);
+  /// Gives each known gateway in the scope of this core a PeerId.
+  void add_gateways();
   [[nodiscard]] std::vector<KnownGateway> make_table() const;
 
   const RobotCoreConfig& config_;
   endpoint::SessionTable& sessions_;
-  std::vector<GatewayAddress> gateways_;  ///< Indexed by PeerId, so it only grows.
+  std::vector<GatewayAddress> gateways_;    ///< Indexed by PeerId, so it only grows.
+  std::map<GatewayAddress, PeerId> peers_;  ///< The inverse of `gateways_`.
   std::optional<PeerId> current_gateway_;
   std::optional<std::uint64_t> applied_revision_;
-  /// What the robot announces. A gateway's status must not count on a list that may cease to apply.
-  wire::GatewayListId confirmed_list_id_;
+  /// What the robot announces. A gateway's status must not count on a list that a restart would
+  /// lose.
+  wire::GatewayListId durable_list_id_;
   std::uint64_t list_version_ = 0;
   TimePoint revocation_time_ = kNever;  ///< When the sessions of retired gateways end.
   ListPoller poller_;
-  /// How many of `gateways_` each generation has added.
-  std::array<std::size_t, membership::kMaxGenerationCount> peer_counts_{};
 };
 
 }  // namespace mpdgram::robot

@@ -6,12 +6,15 @@
 
 namespace mpdgram::robot {
 
-std::vector<PeerId> rank_gateways(const PublicKey& robot_key, std::span<const Peer> gateways) {
-  std::vector<crypto::Digest> scores;
+std::vector<PeerId> rank_gateways(const PublicKey& robot_key, std::span<const Peer> gateways,
+                                  std::span<const membership::Placement> placements) {
+  std::vector<membership::RendezvousScore> scores;
   std::vector<PeerId> ranking;
   for (const Peer& gateway : gateways) {
-    ranking.push_back(static_cast<PeerId>(scores.size()));
-    scores.push_back(membership::compute_rendezvous_score(robot_key, gateway.public_key));
+    const std::size_t index = scores.size();
+    ranking.push_back(static_cast<PeerId>(index));
+    scores.push_back(membership::compute_rendezvous_score(
+        robot_key, gateway.public_key, index < placements.size() ? placements[index].weight : 1));
   }
   std::ranges::stable_sort(ranking, std::greater{}, [&](PeerId gateway) {
     return scores[static_cast<std::size_t>(gateway)];
@@ -22,16 +25,19 @@ std::vector<PeerId> rank_gateways(const PublicKey& robot_key, std::span<const Pe
 GatewayTable::GatewayTable(const PublicKey& robot_key, std::span<const Peer> members)
     : robot_key_(robot_key),
       identities_(members.begin(), members.end()),
+      placements_(members.size()),
       members_(rank_gateways(robot_key, members)) {}
 
 void GatewayTable::set_gateways(std::span<const KnownGateway> gateways) {
   for (const KnownGateway& gateway : gateways.subspan(identities_.size())) {
     identities_.push_back(gateway.identity);
   }
+  placements_.clear();
+  std::ranges::transform(gateways, std::back_inserter(placements_), &KnownGateway::placement);
   members_.clear();
   fallbacks_.clear();
   const std::vector<Peer> identities{identities_.begin(), identities_.end()};
-  for (const PeerId gateway : rank_gateways(robot_key_, identities)) {
+  for (const PeerId gateway : rank_gateways(robot_key_, identities, placements_)) {
     const MembershipState membership_state =
         gateways[static_cast<std::size_t>(gateway)].membership_state;
     if (membership_state != MembershipState::retired) {

@@ -15,13 +15,15 @@ using membership::MembershipState;
 struct KnownGateway {
   Peer identity;
   MembershipState membership_state = MembershipState::member;
+  membership::Placement placement;
 };
 
 /// Returns the indexes of `gateways` in the robot's order of preference, by rendezvous hashing: the
 /// robots of any one gateway spread evenly over the others, and adding or removing a gateway does
-/// not reorder the rest.
-[[nodiscard]] std::vector<PeerId> rank_gateways(const PublicKey& robot_key,
-                                                std::span<const Peer> gateways);
+/// not reorder the rest. Each of `placements` weights the gateway with its index.
+[[nodiscard]] std::vector<PeerId> rank_gateways(
+    const PublicKey& robot_key, std::span<const Peer> gateways,
+    std::span<const membership::Placement> placements = {});
 
 /// The gateways that a robot knows, indexed by PeerId, and the order in which it contacts them.
 class GatewayTable {
@@ -34,6 +36,9 @@ class GatewayTable {
   [[nodiscard]] std::size_t size() const { return identities_.size(); }
   /// The result stays valid for the life of the table.
   [[nodiscard]] const Peer* find_identity(PeerId gateway) const;
+  [[nodiscard]] const membership::Placement& get_placement(PeerId gateway) const {
+    return placements_.at(static_cast<std::size_t>(gateway));
+  }
   /// Returns the members in rendezvous order, but starting after `current_gateway` and without it.
   [[nodiscard]] std::vector<PeerId> list_members(std::optional<PeerId> current_gateway) const;
   /// Returns the fallbacks in rendezvous order, without `current_gateway`.
@@ -42,6 +47,7 @@ class GatewayTable {
  private:
   PublicKey robot_key_;
   std::deque<Peer> identities_;
+  std::vector<membership::Placement> placements_;
   std::vector<PeerId> members_;
   std::vector<PeerId> fallbacks_;
 };

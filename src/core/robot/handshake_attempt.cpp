@@ -22,13 +22,19 @@ HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer&
   content_.cipher = cipher;
   content_.message = handshake::seal_request(
       noise_, {config.epoch, config.policy.profile, config.policy.weight, header_key_,
-               options.migration_offer, get_software_version(), options.list_part_number,
-               options.is_epoch_unverified, options.confirms_list_answer});
+               options.migration_offer, get_software_version(), options.is_epoch_unverified});
 }
 
 void HandshakeAttempt::start_round(const LocalPaths& paths) {
   ++round_count_;
   queue_packets(paths, 0);
+}
+
+void HandshakeAttempt::start_round_on_path(const LocalPaths& paths, PathId path_id) {
+  ++round_count_;
+  for (const SocketAddress& address : get_gateway_addresses(paths.at(path_id), config_.peer)) {
+    requests_.push_back({.route = {.path = path_id, .remote = address}});
+  }
 }
 
 void HandshakeAttempt::queue_packets(const LocalPaths& paths, unsigned probe_round) {

@@ -13,9 +13,7 @@ namespace mpdgram::robot {
 /// The fields of handshake::RequestPayload that most Requests leave empty.
 struct RequestOptions {
   std::optional<handshake::MigrationOffer> migration_offer;
-  std::uint32_t list_part_number = 0;
   bool is_epoch_unverified = false;
-  bool confirms_list_answer = false;
 };
 
 /// A robot's handshake with one gateway: one Noise message and one epoch, sent in rounds of one
@@ -52,14 +50,13 @@ class HandshakeAttempt {
 
   /// Queues a Request for each of `paths` and each address of the gateway on it.
   void start_round(const LocalPaths& paths);
-  /// Likewise queues probes. Their replies have `round`, which must be positive.
+  /// Likewise for only the path `path_id`.
+  void start_round_on_path(const LocalPaths& paths, PathId path_id);
+  /// Like start_round, but queues probes. Their replies have `round`, which must be positive.
   void start_probe_round(const LocalPaths& paths, unsigned round) { queue_packets(paths, round); }
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
   [[nodiscard]] Reply handle_packet(const ReceivedPacket& packet, const wire::PacketView& view);
-  [[nodiscard]] std::optional<std::string> open_list_part(
-      const handshake::SealedListPart& part) const {
-    return handshake::open_list_part(header_key_, part);
-  }
+  [[nodiscard]] const crypto::Secret& get_header_key() const { return header_key_; }
 
  private:
   struct Request {

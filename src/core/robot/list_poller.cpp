@@ -2,51 +2,59 @@
 
 #include <algorithm>
 
-#include "core/membership/gateway_list_text.h"
-
 namespace mpdgram::robot {
 namespace {
 
-using membership::QueryFrequency;
-
-/// The pause between two urgent queries of a witness doubles from the first value to the second.
-constexpr Duration kMinUrgentInterval = std::chrono::seconds{1};
-constexpr Duration kMaxUrgentInterval = std::chrono::seconds{60};
-/// Leaves the time to ask all gateways, and to fetch a list, within 5 minutes.
-constexpr Duration kListCheckInterval = std::chrono::seconds{280};
+/// A query or a request for parts is sent this often, at this interval, until it makes progress.
+constexpr unsigned kQueryRoundCount = 6;
+constexpr Duration kQueryRoundInterval = std::chrono::milliseconds{400};
+/// Keeps a download under 0.8 Mbit/s, so that it does not delay a driver's commands.
+constexpr Duration kMinWindowInterval = std::chrono::milliseconds{100};
+/// Spreads the downloads of a whole fleet. A download that must wait for another checks this often.
+constexpr Duration kDownloadDelay = std::chrono::milliseconds{250};
+/// The pause after a failed download from one gateway doubles from the first value to the second.
+constexpr Duration kMinDownloadBackoff = std::chrono::seconds{1};
+constexpr Duration kMaxDownloadBackoff = std::chrono::seconds{60};
+/// The bytes of failed downloads from one gateway. The last download may exceed it.
+constexpr RateLimit kWastedByteLimit{.events_per_second = 10,
+                                     .burst_size = membership::kMaxSignedListSize};
 
 }  // namespace
 
-ListPoller::ListPoller(TimePoint now, const RobotCoreConfig& config, const LocalPaths& paths,
-                       RandomSource& random)
-    : config_(config), paths_(paths), random_(random) {
-  if (config.membership) {
-    check_time_ = now + kListCheckInterval / 2 + random.draw_duration(kListCheckInterval / 2);
-  }
+ListPoller::ListPoller(const RobotCoreConfig& config, const LocalPaths& paths,
+                       const std::vector<GatewayAddress>& gateways, RandomSource& random)
+    : config_(config),
+      paths_(paths),
+      gateways_(gateways),
+      random_(random),
+      key_pair_(config.private_key),
+      schedule_(key_pair_.get_public_key(), config.membership ? random.draw_integer() : 0) {}
+
+void ListPoller::set_gateways(TimePoint now, const std::map<GatewayAddress, PeerId>& peers) {
+  schedule_.set_gateways(now, *config_.membership, peers);
+  update_timeout();
 }
 
-void ListPoller::set_targets(TimePoint now, std::span<const Target> targets) {
-  const std::uint64_t revision = config_.membership->get_query_revision();
-  const bool is_new_revision = std::exchange(query_revision_, revision) != revision;
-  const std::vector<Schedule> previous_schedules = std::exchange(schedules_, {});
-  std::optional<TimePoint> start_time;
-  for (const Target& target : targets) {
-    const auto previous = std::ranges::find(
-        previous_schedules, target.peer, [](const Schedule& entry) { return entry.target.peer; });
-    Schedule& schedule =
-        schedules_.emplace_back(previous != previous_schedules.end() ? *previous : Schedule{});
-    schedule.target = target;
-    if (target.witness.frequency != QueryFrequency::urgent) {
-      schedule.urgent_time = kNever;
-    } else if (is_new_revision || schedule.urgent_time == kNever) {
-      if (!start_time) {  // The whole fleet receives a list at once.
-        start_time = now + random_.draw_duration(membership::kQueryInterval);
-      }
-      schedule.urgent_time = std::min(schedule.urgent_time, *start_time);
-      schedule.urgent_interval = kMinUrgentInterval;
-    }
-  }
+void ListPoller::set_connected_gateway(TimePoint now, std::optional<PeerId> gateway) {
+  schedule_.set_connected_gateway(now, gateway);
   update_timeout();
+}
+
+void ListPoller::handle_announcement(TimePoint now, PeerId gateway,
+                                     const wire::GatewayListId& list_id) {
+  record_claim(gateway, list_id, now + random_.draw_duration(kDownloadDelay));
+  update_timeout();
+}
+
+void ListPoller::record_claim(PeerId gateway, const wire::GatewayListId& list_id,
+                              TimePoint download_time) {
+  config_.membership->handle_announcement(list_id);
+  if (config_.membership->needs_list(list_id) || sources_.contains(gateway)) {
+    Source& source = sources_[gateway];
+    source.list_id = list_id;
+    source.download_time =
+        std::max(source.backoff_end, std::min(source.download_time, download_time));
+  }
 }
 
 bool ListPoller::handle_packet(TimePoint now, const ReceivedPacket& packet,
@@ -57,141 +65,199 @@ bool ListPoller::handle_packet(TimePoint now, const ReceivedPacket& packet,
   if (entry == queries_.end()) {
     return false;
   }
-  const auto reply = entry->second.attempt.handle_packet(packet, view);
-  if (const auto* rejection = std::get_if<handshake::Rejection>(&reply)) {
-    Query query = std::move(queries_.extract(entry).mapped());
-    if (rejection->code == handshake::RejectionCode::list_query) {
-      handle_answer(now, std::move(query), *rejection);
-    } else {
-      handle_missing_answer(now, query.gateway);
+  Query& query = entry->second;
+  if (query.download) {
+    if (handshake::is_list_transfer(view) && query.download->handle_part(packet, view)) {
+      handle_new_part(now, entry);
     }
-    update_timeout();
+  } else if (const auto reply = query.attempt.handle_packet(packet, view);
+             const auto* rejection = std::get_if<handshake::Rejection>(&reply)) {
+    query.route = {.path = packet.route.path, .remote = packet.route.remote};
+    answered_path_ = packet.route.path;
+    if (rejection->code == handshake::RejectionCode::list_query) {
+      handle_offer(now, entry, rejection->list_offer);
+    } else {
+      finish_query(now, entry, true);
+    }
   }
+  update_timeout();
   return true;
+}
+
+void ListPoller::handle_offer(TimePoint now, QueryIterator entry,
+                              const handshake::ListOffer& offer) {
+  auto& [gateway, query] = *entry;
+  config_.membership->handle_answer(gateways_[static_cast<std::size_t>(gateway)]);
+  record_claim(gateway, offer.id, now);
+  const bool is_valid = config_.membership->needs_list(offer.id) && offer.size > 0 &&
+                        offer.size <= membership::kMaxSignedListSize;
+  if (is_valid && !query.reservation_time && now >= sources_[gateway].backoff_end &&
+      config_.membership->reserve_download(now)) {
+    query.reservation_time = now;
+  }
+  if (!is_valid || !query.reservation_time) {
+    send_part_request(query, {.ticket = offer.ticket});
+    finish_query(now, entry, true);
+    return;
+  }
+  query.download.emplace(query.attempt.get_header_key(), offer);
+  query.round_count = 0;
+  start_round(now, query);
+}
+
+void ListPoller::handle_new_part(TimePoint now, QueryIterator entry) {
+  auto& [gateway, query] = *entry;
+  if (query.download->is_complete()) {
+    finish_query(now, entry,
+                 !config_.membership->handle_list(gateways_[static_cast<std::size_t>(gateway)],
+                                                  query.download->get_bytes()));
+    return;
+  }
+  query.round_count = 0;
+  query.round_time = query.download->is_request_answered()
+                         ? std::max(now, query.request_time + kMinWindowInterval)
+                         : now + kQueryRoundInterval;
+}
+
+void ListPoller::finish_query(TimePoint now, QueryIterator entry, bool has_failed) {
+  const auto& [gateway, query] = *entry;
+  if (query.reservation_time) {
+    config_.membership->release_download(*query.reservation_time);
+    Source& source = sources_[gateway];
+    if (has_failed) {
+      source.wasted_bytes.charge_tokens(
+          now, kWastedByteLimit,
+          query.download ? static_cast<int>(query.download->get_received_size()) : 0);
+      const Duration backoff = kMinDownloadBackoff * (1 << std::min(source.failure_count++, 8U));
+      source.backoff_end = std::max(now + std::min(backoff, kMaxDownloadBackoff),
+                                    source.wasted_bytes.get_token_time(kWastedByteLimit));
+    } else {
+      source.failure_count = 0;
+    }
+    source.download_time = std::max(now, source.backoff_end);
+  }
+  queries_.erase(entry);
 }
 
 void ListPoller::handle_timeout(TimePoint now) {
   if (now < timeout_) {
     return;
   }
-  if (now >= check_time_) {
-    check_time_ = now + kListCheckInterval;
-    for (Schedule& schedule : schedules_) {
-      if (schedule.target.witness.frequency != QueryFrequency::never) {
-        schedule.periodic_time = now;
-      }
+  for (auto next_entry = queries_.begin(); next_entry != queries_.end();) {
+    const auto entry = next_entry++;
+    Query& query = entry->second;
+    if (now < query.round_time) {
+      continue;
     }
-  }
-  for (auto entry = queries_.begin(); entry != queries_.end();) {
-    if (Query& query = entry->second;
-        query.attempt.get_round_count() < membership::kQueryRoundCount) {
-      query.attempt.start_round(paths_);
-      ++entry;
+    if (query.round_count == kQueryRoundCount) {
+      schedule_.handle_unanswered_query(now, entry->first);
+      finish_query(now, entry, true);
+    } else if (query.download && !config_.membership->needs_list(query.download->get_list_id())) {
+      finish_query(now, entry, true);
     } else {
-      handle_missing_answer(now, query.gateway);
-      entry = queries_.erase(entry);
+      start_round(now, query);
     }
   }
-  start_due_queries(now);
-  round_time_ = now + membership::kQueryInterval;
+  start_due_download(now);
+  while (const auto gateway = schedule_.poll_gateway(now)) {
+    if (!queries_.contains(*gateway)) {
+      start_query(now, *gateway);
+    }
+  }
   update_timeout();
 }
 
+/// The gateway with the fewest failures comes first, so that a thief cannot starve the others.
+void ListPoller::start_due_download(TimePoint now) {
+  std::optional<std::pair<unsigned, PeerId>> best_source;
+  for (auto& [gateway, source] : sources_) {
+    if (!config_.membership->needs_list(source.list_id)) {
+      source.download_time = kNever;
+    } else if (now >= source.download_time) {
+      source.download_time = now + kDownloadDelay;
+      if (const std::pair candidate{source.failure_count, gateway}; !queries_.contains(gateway)) {
+        best_source = std::min(candidate, best_source.value_or(candidate));
+      }
+    }
+  }
+  if (best_source && config_.membership->reserve_download(now)) {
+    start_query(now, best_source->second).reservation_time = now;
+  }
+}
+
+ListPoller::Query& ListPoller::start_query(TimePoint now, PeerId gateway) {
+  const auto& [public_key, address] = gateways_[static_cast<std::size_t>(gateway)];
+  HandshakeAttempt attempt{key_pair_,
+                           Peer{address, public_key},
+                           config_.get_cipher(),
+                           {.peer = gateway, .epoch = handshake::kListQueryEpoch},
+                           random_};
+  Query& query = queries_.emplace(gateway, Query{std::move(attempt)}).first->second;
+  start_round(now, query);
+  return query;
+}
+
+void ListPoller::start_round(TimePoint now, Query& query) {
+  if (query.download) {
+    query.request_time = now;
+    send_part_request(query, query.download->make_request());
+  } else if (const auto path_id = select_path(query)) {
+    query.attempt.start_round_on_path(paths_, *path_id);
+  }
+  ++query.round_count;
+  query.round_time = now + kQueryRoundInterval;
+}
+
+std::optional<PathId> ListPoller::select_path(const Query& query) const {
+  const PeerId gateway = query.attempt.get_gateway();
+  std::vector<std::tuple<bool, bool, PathId>> ranking;
+  for (const auto& [path_id, path] : paths_) {
+    if (find_gateway_address(path, gateway)) {
+      ranking.emplace_back(path.is_metered, path_id != answered_path_, path_id);
+    }
+  }
+  if (ranking.empty()) {
+    return std::nullopt;
+  }
+  std::ranges::sort(ranking);
+  // A path that carries queries but no parts must not be the first of every retry.
+  const auto source = sources_.find(gateway);
+  const unsigned offset = source == sources_.end() ? 0 : source->second.failure_count;
+  return std::get<PathId>(ranking[(offset + query.round_count) % ranking.size()]);
+}
+
+void ListPoller::send_part_request(const Query& query, const handshake::PartRequest& request) {
+  part_requests_.emplace_back(
+      query.route, handshake::encode_part_request(query.attempt.get_request_id(),
+                                                  query.attempt.get_header_key(), request));
+}
+
 std::optional<Transmit> ListPoller::poll_transmit(TimePoint now, std::span<std::byte> buffer) {
-  for (auto& [peer, query] : queries_) {
+  for (auto& [gateway, query] : queries_) {
     if (auto transmit = query.attempt.poll_transmit(now, buffer)) {
       return transmit;
+    }
+  }
+  while (!part_requests_.empty()) {
+    const auto [route, packet] = part_requests_.front();
+    part_requests_.pop_front();
+    if (const auto path = paths_.find(route.path);
+        path != paths_.end() && path->second.link_state == LinkState::up) {
+      std::ranges::copy(packet, buffer.begin());
+      return Transmit{route, packet.size()};
     }
   }
   return std::nullopt;
 }
 
-/// The witness that has waited longest comes first, so that no series of lists starves one.
-void ListPoller::start_due_queries(TimePoint now) {
-  const auto get_due_time = [&](const Schedule& schedule) {
-    return queries_.contains(schedule.target.peer) ? kNever : schedule.get_due_time();
-  };
-  for (std::size_t count = 0; count < schedules_.size(); count += membership::kMaxPassLength) {
-    Schedule& schedule = *std::ranges::min_element(schedules_, {}, get_due_time);
-    if (now < get_due_time(schedule)) {
-      return;
-    }
-    schedule.needs_confirmation = std::exchange(schedule.periodic_time, kNever) != kNever &&
-                                  !answered_peers_.contains(schedule.target.peer);
-    if (schedule.urgent_time != kNever) {
-      schedule.urgent_time = now + schedule.urgent_interval;
-      schedule.urgent_interval = std::min(2 * schedule.urgent_interval, kMaxUrgentInterval);
-    }
-    start_query(schedule.target.peer, schedule.target.witness.gateway, std::nullopt);
-  }
-}
-
-void ListPoller::start_query(PeerId peer, const GatewayAddress& gateway,
-                             std::optional<Download> download) {
-  const std::size_t part_number =
-      download ? download->text.size() / handshake::kListPartSize + 1 : 0;
-  HandshakeAttempt attempt{crypto::KeyPair{config_.private_key},
-                           Peer{gateway.address, gateway.public_key},
-                           config_.get_cipher(),
-                           {.peer = peer, .epoch = handshake::kListQueryEpoch},
-                           random_,
-                           {.list_part_number = static_cast<std::uint32_t>(part_number),
-                            .confirms_list_answer = answered_peers_.erase(peer) != 0}};
-  attempt.start_round(paths_);
-  queries_.emplace(peer, Query{gateway, std::move(attempt), std::move(download)});
-}
-
-void ListPoller::handle_answer(TimePoint now, Query query, const handshake::Rejection& answer) {
-  membership::Membership& membership = *config_.membership;
-  const PeerId peer = query.attempt.get_gateway();
-  answered_peers_.insert(peer);
-  for (Schedule& schedule : schedules_) {
-    if (schedule.target.peer == peer && std::exchange(schedule.needs_confirmation, false)) {
-      schedule.periodic_time = now;
-    }
-  }
-  if (!query.download || query.download->list_id != answer.list_id ||
-      !membership.needs_list(answer.list_id)) {
-    membership.handle_answer(now, query.gateway, answer.list_id);
-    if (!query.download && membership.needs_list(answer.list_id)) {
-      start_query(peer, query.gateway, Download{answer.list_id});
-    }
-    return;
-  }
-  const auto part = query.attempt.open_list_part(answer.list_part);
-  std::string& text = query.download->text;
-  if (!part || text.size() > connection::kMaxGatewayListTextSize) {
-    return;
-  }
-  text += *part;
-  if (part->size() == handshake::kListPartSize) {
-    start_query(peer, query.gateway, std::move(query.download));
-    return;
-  }
-  // The gateway may have restarted between two parts, with its lines in another order.
-  const auto list = membership::parse_gateway_list(text, {});
-  if (list && membership::compute_list_id(*list) == answer.list_id) {
-    membership.handle_list(now, query.gateway, text);
-  }
-}
-
-void ListPoller::handle_missing_answer(TimePoint now, const GatewayAddress& gateway) {
-  config_.membership->handle_unanswered_query(gateway);
-  // A coverage gap must not cost a whole kListCheckInterval.
-  for (Schedule& schedule : schedules_) {
-    if (schedule.target.witness.gateway == gateway &&
-        config_.membership->get_membership_state(gateway) == MembershipState::member) {
-      schedule.periodic_time = now + kMaxUrgentInterval;
-    }
-  }
-}
-
 void ListPoller::update_timeout() {
-  TimePoint due_time = queries_.empty() ? check_time_ : round_time_;
-  for (const Schedule& schedule : schedules_) {
-    due_time = std::min(due_time, schedule.get_due_time());
+  timeout_ = schedule_.get_next_timeout();
+  for (const auto& [gateway, query] : queries_) {
+    timeout_ = std::min(timeout_, query.round_time);
   }
-  timeout_ = std::max(due_time, round_time_);
+  for (const auto& [gateway, source] : sources_) {
+    timeout_ = std::min(timeout_, source.download_time);
+  }
 }
 
 }  // namespace mpdgram::robot

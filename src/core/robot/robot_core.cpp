@@ -20,7 +20,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
       : BasicCore(random, config.policy.stated_clock_error),
         config_(std::move(config)),
         connector_(now, config_, paths_, get_sessions(), get_events(), random),
-        learner_(now, config_, paths_, get_sessions(), random) {
+        learner_(config_, paths_, get_sessions(), random) {
     update_gateways(now);
     get_sessions().set_unconnected_path_lister(
         [this](std::vector<PathStatistics>& paths) { append_unconnected_paths(paths); });

@@ -138,26 +138,15 @@ struct CloseReason {
   friend bool operator==(const CloseReason&, const CloseReason&) = default;
 };
 
-/// Identifies a gateway list. As an option, the robot's. All zeros: there is none.
+/// Identifies a gateway list. As an option, the sender's. All zeros: there is none.
 struct GatewayListId {
   std::uint64_t version = 0;
   std::array<std::byte, 16> digest{};
+  std::array<std::byte, 32> revoked_authority{};  ///< A public key, or zeros.
 
-  using Fields = FieldList<Field<1, &GatewayListId::version>, Field<2, &GatewayListId::digest>>;
+  using Fields = FieldList<Field<1, &GatewayListId::version>, Field<2, &GatewayListId::digest>,
+                           Field<3, &GatewayListId::revoked_authority>>;
   friend bool operator==(const GatewayListId&, const GatewayListId&) = default;
-};
-
-/// The next bytes of an encrypted gateway list.
-struct GatewayListFragment {
-  /// Leaves space in the MP_CONFIRM that repeats the option.
-  static constexpr std::size_t kMaxSize = 200;
-
-  bool is_last = false;
-  boost::container::static_vector<std::byte, kMaxSize> bytes;
-
-  using Fields =
-      FieldList<Field<1, &GatewayListFragment::is_last>, Field<2, &GatewayListFragment::bytes>>;
-  friend bool operator==(const GatewayListFragment&, const GatewayListFragment&) = default;
 };
 
 /// In an MP_CONFIRM, replaces a message that arrived but could not be decoded.
@@ -256,8 +245,8 @@ struct OperatorNotice {
 /// The index of each alternative is its subtype: append new ones at the end.
 using ControlOption =
     std::variant<SubflowNumber, PathInfo, AddressChallenge, Setting, MoveRequest, CloseReason,
-                 PhaseNotice, GatewayListId, GatewayListFragment, UnsupportedMessage, MoveIntent,
-                 ServiceNotice, ReaderNotice, PathSummaries, HealthReport, OperatorNotice>;
+                 PhaseNotice, GatewayListId, OperatorNotice, UnsupportedMessage, MoveIntent,
+                 ServiceNotice, ReaderNotice, PathSummaries, HealthReport>;
 
 void encode_option(const ControlOption& option, ByteWriter& writer);
 /// Returns nothing if `option` has another type or cannot be decoded.

@@ -53,6 +53,10 @@ SettingSpecs add_common_settings(ServiceConfig& service, EndpointConfig& endpoin
       {"state_dir", state_occurrence, store_value(endpoint.state_directory, parse_file_path), "DIR",
        "Holds the delivery and outcome logs and the status socket; created if missing"}};
   const SettingSpecs tuning_specs{
+      {"authority", any_number, store_value(endpoint.authorities, parse_public_key), "PUBLIC_KEY",
+       "A key that may sign the gateway list, and revoke the authorities before it"},
+      {"fleet", optional, store_value(endpoint.fleet_name, membership::parse_label), "NAME",
+       "The `fleet` line of the gateway list, for fleets that share an authority"},
       {"client_socket", optional, store_value(service.client_socket_path, parse_file_path), "FILE",
        "The Unix socket for local clients (default: client.sock in the state directory)"},
       {"metrics", optional, store_value(service.metrics_address, resolve_metrics_address),
@@ -113,7 +117,8 @@ SettingSpecs list_settings(GatewayServiceConfig& config) {
        {"operators", optional, store_value(config.operators_path, parse_file_path), "FILE",
         "The operators who may take over any robot, in the same format"},
        {"gateways", optional, store_value(config.gateways_path, parse_file_path), "FILE",
-        "The gateway list for robots to learn: \"version N\", and PUBLIC_KEY@HOST:PORT lines"},
+        "The gateway list for robots to learn, signed with `mpdgram sign`; reloaded when it "
+        "changes"},
        {"channel", any_number, store_gateway_channel(config.channels),
         "id=ID,forward=HOST:PORT,...",
         "A UDP application: [,priority=normal][,lifetime_ms=150][,header=true][,batch=false]"},
@@ -159,7 +164,8 @@ SettingSpecs list_settings(OperatorServiceConfig& config) {
 
 Result<void> complete_config(GatewayServiceConfig& config) {
   if (!config.gateways_path.empty()) {
-    auto list = load_gateway_list(config.gateways_path);
+    auto list =
+        load_gateway_list(config.gateways_path, membership::get_fleet_identity(config.endpoint));
     if (!list) {
       return tl::unexpected{list.error()};
     }

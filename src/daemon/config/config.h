@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/address_checks.h"
+#include "daemon/config/gateway_list_file.h"
 #include "daemon/config/settings.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
@@ -62,7 +63,7 @@ struct GatewayServiceConfig : ServiceConfig {
   std::filesystem::path robots_path;
   std::filesystem::path operators_path;
   std::filesystem::path gateways_path;
-  GatewayList gateway_list;  ///< The content of `gateways_path` at the start.
+  SharedGatewayList gateway_list;  ///< The content of `gateways_path` at the start, or null.
   /// Eight workers carry 3,000 robots. More would only get smaller batches, which cost more.
   std::size_t worker_count = std::min<std::size_t>(count_usable_processors(), 8);
 };

@@ -71,6 +71,7 @@ Result<void> check_client_config(const ServiceConfig& service, const RobotConfig
                                  bool has_endpoint_per_gateway) {
   const auto selectors = paths::make_path_selectors(config);
   return check_all(endpoint::validate_private_key(config.private_key), check_gateway_keys(config),
+                   membership::get_fleet_identity(config).validate(),
                    check_state_directory(config.state_directory), selectors)
       .and_then([&]() -> Result<void> {
         for (const paths::PathSelector& selector : *selectors) {
@@ -89,7 +90,8 @@ Result<void> check_client_config(const ServiceConfig& service, const RobotConfig
 
 Result<void> check_config(const GatewayServiceConfig& config) {
   return check_all(endpoint::validate_private_key(config.endpoint.private_key),
-                   check_state_directory(config.endpoint.state_directory));
+                   check_state_directory(config.endpoint.state_directory),
+                   membership::get_fleet_identity(config.endpoint).validate());
 }
 
 Result<void> check_config(const RobotServiceConfig& config) {

@@ -47,7 +47,8 @@ class GatewayDaemon {
       : context_{config, PortRegistry{config.endpoint.state_directory}},
         reloader_(config.robots_path, config.operators_path, config.endpoint.robots,
                   [this](const auto& peers) { return divide_descriptors(peers); }),
-        list_reloader_(config.gateways_path, config.gateway_list),
+        list_reloader_(config.gateways_path, membership::get_fleet_identity(config.endpoint),
+                       config.gateway_list),
         supervisor_(std::move(supervisor)) {}
 
   Result<void> run_workers(std::vector<std::unique_ptr<api::InternalGateway>> gateways) {
@@ -96,8 +97,8 @@ class GatewayDaemon {
       auto service = std::make_unique<GatewayService>(context_, services_.size(),
                                                       std::move(gateway), worker.get_poller());
       services_.push_back(service.get());
-      if (context_.config.gateway_list.version != 0) {
-        service->set_gateway_list(context_.config.gateway_list);
+      if (context_.config.gateway_list) {
+        service->set_gateway_list(*context_.config.gateway_list);
       }
       worker.set_service(std::move(service));
       return services_.back()->add_descriptors();

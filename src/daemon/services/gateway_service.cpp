@@ -42,8 +42,8 @@ Result<void> GatewayService::add_descriptors() {
       poller_.add_descriptor(bus_.get_own_mailbox().get_descriptor(), kMailboxToken));
 }
 
-void GatewayService::set_gateway_list(const GatewayList& list) {
-  if (const auto result = gateway_->set_gateway_list(list); !result) {
+void GatewayService::set_gateway_list(const membership::SignedList& list) {
+  if (const auto result = gateway_->publish_gateway_list(list); !result) {
     log_message(LogLevel::error, "cannot publish the gateway list: {}", result.error().message);
   }
 }

@@ -42,7 +42,7 @@ class GatewayService final : public Service, public PeerSender {
   /// Applies up to one slice of `changes` to the authorized robots and operators. Returns the rest.
   [[nodiscard]] std::span<const gateway::PeerChange> change_peers(
       std::span<const gateway::PeerChange> changes);
-  void set_gateway_list(const GatewayList& list);
+  void set_gateway_list(const membership::SignedList& list);
 
   void handle_readable(std::uint64_t token) override;
   void handle_tick(TimePoint now) override;

@@ -1,7 +1,5 @@
 #include "daemon/status/membership_report.h"
 
-#include "core/membership/gateway_list_text.h"
-
 namespace mpdgram::daemon {
 
 MembershipReport build_membership_report(const StatusReport& report) {
@@ -13,7 +11,7 @@ MembershipReport build_membership_report(const StatusReport& report) {
     }
     const std::uint64_t version = snapshot.connection.gateway_list_version;
     if (snapshot.connection.has_conflicting_gateway_list ||
-        membership::is_newer_version(report.totals.gateway_list_version, version)) {
+        version < report.totals.gateway_list_version) {
       membership.peers_with_older_list.push_back(snapshot.name);
     } else if (version != report.totals.gateway_list_version) {
       membership.peers_with_newer_list.push_back(snapshot.name);

@@ -69,17 +69,15 @@ Result<void> GatewayLinks::open_links(const RobotConfig& config) {
 
 void GatewayLinks::update_links(TimePoint now) {
   const membership::Membership& membership = *store_->get_membership();
-  if (membership.get_next_timeout() != kNever) {
-    client_.handle_undecided_list(now);
-  }
   if (applied_revision_ == membership.get_revision() && now < next_update_time_) {
     return;
   }
   applied_revision_ = membership.get_revision();
   next_update_time_ = now + kLinkUpdateInterval;
-  for (const membership::Witness& witness : std::vector{membership.get_witnesses()}) {
-    if (needs_link(assign_group(witness.gateway))) {
-      add_learned_link(witness.gateway);
+  for (const GatewayAddress& gateway : std::vector{membership.get_gateways()}) {
+    if (membership.get_membership_state(gateway) != membership::MembershipState::retired &&
+        needs_link(assign_group(gateway))) {
+      add_learned_link(gateway);
     }
   }
   const bool has_reached_listed_gateway = std::ranges::any_of(links_, [](const auto& entry) {
@@ -98,8 +96,7 @@ void GatewayLinks::update_links(TimePoint now) {
 }
 
 std::size_t GatewayLinks::assign_group(const GatewayAddress& gateway) {
-  return groups_.assign_group(gateway,
-                              store_->get_membership()->get_directory().get_list().gateways);
+  return groups_.assign_group(gateway, store_->get_membership()->get_directory());
 }
 
 bool GatewayLinks::needs_link(std::size_t group) const {

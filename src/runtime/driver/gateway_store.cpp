@@ -14,9 +14,10 @@ namespace mpdgram::driver {
 namespace {
 
 constexpr const char* kStoreFileName = "learned-gateways";
-constexpr std::size_t kMaxStoreFileSize = membership::kMaxGenerationCount << 18U;
+constexpr std::size_t kMaxStoreFileSize = 8 * membership::kMaxSignedListSize;
 
-bool has_configured_key(const RobotConfig& config, std::span<const PublicKey> keys) {
+template <typename Keys>
+bool has_configured_key(const RobotConfig& config, const Keys& keys) {
   return std::ranges::any_of(config.gateways, [&](const GatewayAddress& gateway) {
     return std::ranges::count(keys, gateway.public_key) > 0;
   });
@@ -32,7 +33,7 @@ bool has_configured_gateway(const RobotConfig& config, std::span<const GatewayAd
 /// A shared key proves nothing, because its gateway may have moved to another fleet. It must
 /// suffice for a file without a recorded configuration, whose gateways may be the only ones left.
 bool can_operator_use(const membership::SavedState& state, const RobotConfig& config) {
-  const membership::GatewayDirectory& directory = state.generations.back().directory;
+  const membership::GatewayDirectory& directory = state.directory;
   if (state.configured_keys.empty()) {
     return has_configured_gateway(config, directory.list_gateways()) ||
            has_configured_key(config, directory.get_retired_keys());
@@ -43,10 +44,12 @@ bool can_operator_use(const membership::SavedState& state, const RobotConfig& co
 
 /// A robot errs towards keeping its gateways, because nobody may be able to reach it otherwise.
 bool can_robot_use(const membership::SavedState& state, const RobotConfig& config) {
-  const membership::GatewayDirectory& directory = state.generations.back().directory;
+  const membership::GatewayDirectory& directory = state.directory;
+  std::vector<GatewayAddress> members = directory.list_gateways();
+  members.resize(directory.get_members().size());
   return state.configured_keys.empty() || has_configured_key(config, state.configured_keys) ||
          has_configured_key(config, directory.get_retired_keys()) ||
-         has_configured_gateway(config, directory.get_list().gateways);
+         has_configured_gateway(config, members);
 }
 
 std::filesystem::path get_store_path(const RobotConfig& config, unsigned file_number) {
@@ -78,7 +81,7 @@ std::optional<std::size_t> select_saved_state(std::span<const membership::SavedS
   for (std::size_t index = 0; index < states.size(); ++index) {
     const membership::SavedState& state = states[index];
     if (is_operator ? can_operator_use(state, config) : can_robot_use(state, config)) {
-      if (is_operator ? !state.configured_keys.empty() : !state.damaged_version) {
+      if (is_operator ? !state.configured_keys.empty() : !state.is_damaged) {
         return index;
       }
       fallback_index = fallback_index.value_or(index);
@@ -87,18 +90,15 @@ std::optional<std::size_t> select_saved_state(std::span<const membership::SavedS
   return fallback_index;
 }
 
-/// Warns of each configured or listed gateway that one of `revocations` retires.
+/// Warns of each configured or listed gateway that another file retires.
 void report_inherited_revocations(const RobotConfig& config,
-                                  const membership::Membership& membership,
-                                  std::span<const membership::InheritedRevocation> revocations) {
+                                  const membership::Membership& membership) {
   std::set<std::string> addresses;
-  for (const auto& gateways : {config.gateways, membership.get_directory().get_list().gateways}) {
-    for (const GatewayAddress& gateway : gateways) {
-      if (membership.get_membership_state(gateway) == membership::MembershipState::retired &&
-          std::ranges::count(revocations, gateway.public_key,
-                             &membership::InheritedRevocation::key) > 0) {
-        addresses.insert(gateway.address);
-      }
+  for (const GatewayAddress& gateway : membership.get_gateways()) {
+    if (membership.has_inherited_revocation(gateway.public_key) &&
+        (membership.is_configured(gateway) ||
+         membership.get_directory().get_members().contains(gateway))) {
+      addresses.insert(gateway.address);
     }
   }
   for (const std::string& address : addresses) {
@@ -119,7 +119,7 @@ GatewayStore::StoreFile GatewayStore::select_file(const RobotConfig& config, boo
     StoreFile file{get_store_path(config, file_number)};
     file.text = read_optional_text_file(file.path, kMaxStoreFileSize).value_or("");
     membership::SavedState state = membership::parse_saved_state(file.text);
-    const membership::GatewayDirectory& directory = state.generations.back().directory;
+    const membership::GatewayDirectory& directory = state.directory;
     if (!directory.list_gateways().empty() || !directory.get_retired_keys().empty()) {
       files.push_back(std::move(file));
       states.push_back(std::move(state));
@@ -131,7 +131,7 @@ GatewayStore::StoreFile GatewayStore::select_file(const RobotConfig& config, boo
     selected_file = std::move(files[*index]);
     states.erase(states.begin() + static_cast<std::ptrdiff_t>(*index));
   }
-  selected_file.other_revocations = membership::list_inherited_revocations(states, config.gateways);
+  selected_file.other_states = std::move(states);
   return selected_file;
 }
 
@@ -139,21 +139,20 @@ GatewayStore::GatewayStore(const RobotConfig& config, bool is_operator)
     : GatewayStore(config, select_file(config, is_operator)) {}
 
 GatewayStore::GatewayStore(const RobotConfig& config, const StoreFile& file)
-    : membership_(std::make_shared<membership::Membership>(derive_public_key(config.private_key),
-                                                           config.gateways, file.text,
-                                                           file.other_revocations)),
-      // A file that records no configuration, or another one, is rewritten at the first save.
-      file_(file.path, file.text.empty() ? membership_->format_text() : file.text,
-            [](const std::string& text) { return text; }) {
-  report_inherited_revocations(config, *membership_, file.other_revocations);
-  membership_->set_saved_list_id(membership_->get_confirmed_list_id());
+    : membership_(std::make_shared<membership::Membership>(
+          config.gateways, membership::get_fleet_identity(config), file.text, file.other_states)),
+      // A file that records another configuration is rewritten at the first save.
+      file_(file.path, file.text, [](const std::string& text) { return text; }) {
+  report_inherited_revocations(config, *membership_);
+  membership_->set_saved_list_id(membership_->get_list_id());
 }
 
 void GatewayStore::save_changes() {
   for (const auto& [is_warning, text] : membership_->take_notices()) {
     log::report_diagnostic(is_warning ? log::Severity::warning : log::Severity::info, text);
   }
-  if (std::exchange(saved_revision_, membership_->get_revision()) != membership_->get_revision()) {
+  if (const std::uint64_t revision = membership_->get_text_revision();
+      std::exchange(saved_revision_, revision) != revision) {
     file_.modify_content([&](std::string& text) {
       const std::string previous_text = std::exchange(text, membership_->format_text());
       return text != previous_text;
@@ -162,7 +161,7 @@ void GatewayStore::save_changes() {
   }
   if (is_save_pending_ && file_.is_saved()) {
     is_save_pending_ = false;
-    membership_->set_saved_list_id(membership_->get_confirmed_list_id());
+    membership_->set_saved_list_id(membership_->get_list_id());
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "core/membership/membership.h"
 #include "mpdgram/robot.h"
@@ -28,14 +29,14 @@ class GatewayStore {
   struct StoreFile {
     std::filesystem::path path;
     std::string text;
-    std::vector<membership::InheritedRevocation> other_revocations;  ///< Of the other files.
+    std::vector<membership::SavedState> other_states;  ///< Of the other files.
   };
 
   [[nodiscard]] static StoreFile select_file(const RobotConfig& config, bool is_operator);
   GatewayStore(const RobotConfig& config, const StoreFile& file);
 
   std::shared_ptr<membership::Membership> membership_;
-  std::uint64_t saved_revision_ = 0;
+  std::optional<std::uint64_t> saved_revision_;
   bool is_save_pending_ = false;
   log::StateFile<std::string> file_;
 };

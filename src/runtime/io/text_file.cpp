@@ -20,7 +20,7 @@ Result<std::string> discard_text(std::string& text, tl::unexpected<Error> error)
 }
 
 /// A file within the first block, such as a private key, leaves no copy in any buffer.
-Result<std::string> read_normalized_text(const std::filesystem::path& path, std::size_t max_size) {
+Result<std::string> read_bytes(const std::filesystem::path& path, std::size_t max_size) {
   constexpr std::size_t kBlockSize = 16384;
   std::ifstream stream;
   stream.rdbuf()->pubsetbuf(nullptr, 0);
@@ -39,6 +39,10 @@ Result<std::string> read_normalized_text(const std::filesystem::path& path, std:
   if (!stream.eof()) {
     return discard_text(text, io::make_system_error(path.string() + ": cannot read the file"));
   }
+  return text;
+}
+
+std::string normalize_text(std::string text) {
   if (text.starts_with(kByteOrderMark)) {
     text.erase(0, kByteOrderMark.size());
   }
@@ -53,8 +57,9 @@ Result<std::string> read_normalized_text(const std::filesystem::path& path, std:
 
 }  // namespace
 
-Result<std::string> read_text_file(const std::filesystem::path& path, std::size_t max_size) {
-  auto text = read_normalized_text(path, max_size);
+Result<std::string> read_verbatim_text_file(const std::filesystem::path& path,
+                                            std::size_t max_size) {
+  auto text = read_bytes(path, max_size);
   if (text && text->find('\0') != std::string::npos) {
     return discard_text(
         *text, make_error("{}: the file contains NUL bytes; save it as UTF-8 text", path.string()));
@@ -62,12 +67,16 @@ Result<std::string> read_text_file(const std::filesystem::path& path, std::size_
   return text;
 }
 
+Result<std::string> read_text_file(const std::filesystem::path& path, std::size_t max_size) {
+  return read_verbatim_text_file(path, max_size).map(normalize_text);
+}
+
 Result<std::string> read_optional_text_file(const std::filesystem::path& path,
                                             std::size_t max_size) {
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
     return "";
   }
-  return read_normalized_text(path, max_size);
+  return read_bytes(path, max_size).map(normalize_text);
 }
 
 }  // namespace mpdgram

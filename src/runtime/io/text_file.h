@@ -14,6 +14,9 @@ namespace mpdgram {
 /// text.
 [[nodiscard]] Result<std::string> read_text_file(const std::filesystem::path& path,
                                                  std::size_t max_size);
+/// Like read_text_file, but keeps the byte order mark and the line endings.
+[[nodiscard]] Result<std::string> read_verbatim_text_file(const std::filesystem::path& path,
+                                                          std::size_t max_size);
 /// Like read_text_file, for a state file. One that does not exist is empty, and NUL bytes, which a
 /// failing disk leaves, only make their line invalid.
 [[nodiscard]] Result<std::string> read_optional_text_file(const std::filesystem::path& path,

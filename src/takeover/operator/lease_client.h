@@ -19,10 +19,6 @@ class LeaseClient {
   /// Applies the robot's `status`, which it sent at or after `send_time`.
   void handle_status(TimePoint now, TimePoint send_time, LeaseStatus status);
   /// `blocking_reason` explains a lease that has not been acquired by the acquire deadline.
-  /// Makes a takeover that has not requested the lease yet fail no earlier than at `timeout`.
-  void extend_query_timeout(TimePoint timeout) {
-    timeout_ = phase_ == Phase::querying ? std::max(timeout_, timeout) : timeout_;
-  }
   void handle_tick(TimePoint now, std::string_view blocking_reason);
   /// No command can arrive after `command_deadline`, which is not in the past.
   void release_lease(TimePoint command_deadline);

@@ -21,8 +21,6 @@ constexpr Duration kLinkLossTimeout = std::chrono::milliseconds{250};
 /// After an outage of the operator's own links, all gateways are reachable this soon after the
 /// first.
 constexpr Duration kLinkRecoveryTime = std::chrono::milliseconds{1500};
-/// Longer than the decision on a list of any size. A series of lists cannot prolong the wait more.
-constexpr Duration kMaxListDecisionTime = std::chrono::seconds{15};
 /// A blocking reason is logged once it has lasted longer than an ordinary acquisition or failover.
 constexpr Duration kBlockingReasonLogDelay = std::chrono::seconds{1};
 constexpr Duration kBlockingReasonLogInterval = std::chrono::seconds{5};
@@ -481,12 +479,6 @@ void TakeoverClient::announce_readers() {
 void TakeoverClient::release_lease(TimePoint now) {
   lease_.release_lease(std::max(now, commands_.get_latest_deadline()));
   send_requests();
-}
-
-void TakeoverClient::handle_undecided_list(TimePoint now) {
-  if (robot_link_ == nullptr && now < start_time_ + kMaxListDecisionTime) {
-    lease_.extend_query_timeout(now + config_.acquire_timeout);
-  }
 }
 
 TakeoverDiagnosis TakeoverClient::get_diagnosis(TimePoint now) const {

@@ -55,9 +55,6 @@ class TakeoverClient {
   /// Tells the gateways at once if an application reads a further channel.
   void announce_readers();
   void release_lease(TimePoint now);
-  /// Call it on every tick while a newer gateway list is undecided. That list may name the robot's
-  /// gateway, so `acquire_timeout` starts again unless the robot has answered.
-  void handle_undecided_list(TimePoint now);
 
   /// A silent robot may have restarted with other settings, or without a record of its lease.
   [[nodiscard]] bool may_have_exempt_channels() const {

@@ -8,7 +8,6 @@ from .client import Client, ClientConfig, open_client
 from .config import (
     GatewayAddress,
     GatewayConfig,
-    GatewayList,
     PathConfig,
     RobotConfig,
     TransportPolicy,
@@ -80,7 +79,6 @@ __all__ = [
     "Gateway",
     "GatewayAddress",
     "GatewayConfig",
-    "GatewayList",
     "InvalidArgumentError",
     "LeaseChange",
     "LossHint",

@@ -10,12 +10,10 @@ from .config import (
     EndpointConfig,
     GatewayAddress,
     GatewayConfig,
-    GatewayList,
     PathConfig,
     RobotConfig,
     TransportPolicy,
 )
-from .errors import InvalidArgumentError
 from .keys import Peer, PrivateKey, PublicKey
 
 
@@ -75,6 +73,11 @@ def _encode_common_members(config: EndpointConfig) -> dict[str, object]:
         "policy": pointer(_encode_policy(config.policy)),
         "capture_file": encode_text(config.capture_file or ""),
         "log_retention_s": encode_duration(config.log_retention, 1, "log_retention"),
+        "authorities": make_array(
+            structs.mpdgram_public_key, map(_encode_public_key, config.authorities)
+        ),
+        "authority_count": len(config.authorities),
+        "fleet_name": encode_text(config.fleet_name),
     }
 
 
@@ -89,21 +92,6 @@ def _encode_gateways(gateways: Iterable[GatewayAddress]) -> Any:
         for gateway in gateways
     )
     return make_array(structs.mpdgram_gateway_address, members)
-
-
-def encode_gateway_list(gateway_list: GatewayList) -> structs.mpdgram_gateway_list:
-    if not 0 <= gateway_list.version < 2**64:
-        raise InvalidArgumentError(f"version is out of range: {gateway_list.version}")
-    revoked_keys = map(_encode_public_key, gateway_list.revoked_keys)
-    return structs.mpdgram_gateway_list(
-        struct_size=sizeof(structs.mpdgram_gateway_list),
-        version=gateway_list.version,
-        gateways=_encode_gateways(gateway_list.gateways),
-        gateway_count=len(gateway_list.gateways),
-        gateway_size=sizeof(structs.mpdgram_gateway_address),
-        revoked_keys=make_array(structs.mpdgram_public_key, revoked_keys),
-        revoked_key_count=len(gateway_list.revoked_keys),
-    )
 
 
 def encode_robot_config(config: RobotConfig) -> structs.mpdgram_robot_config:

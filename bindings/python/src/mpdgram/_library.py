@@ -79,7 +79,7 @@ _NONBLOCKING_PROTOTYPES: _Prototypes = {
     "mpdgram_gateway_get_listen_address": (_STATUS, _POINTER, _POINTER),
     "mpdgram_gateway_set_profile": (_STATUS, _POINTER, c_uint32, c_uint32),
     "mpdgram_gateway_set_weight": (_STATUS, _POINTER, c_uint32, c_uint32),
-    "mpdgram_gateway_set_gateway_list": (_STATUS, _POINTER, _POINTER),
+    "mpdgram_gateway_set_signed_list": (_STATUS, _POINTER, c_char_p),
     "mpdgram_gateway_set_robots": (_STATUS, _POINTER, _POINTER, c_size_t),
 }
 

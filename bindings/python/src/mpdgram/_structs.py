@@ -97,6 +97,9 @@ class mpdgram_robot_config(ctypes.Structure):
         ("capture_file", ctypes.c_char_p),
         ("log_retention_s", ctypes.c_int64),
         ("gateway_size", ctypes.c_size_t),
+        ("authorities", ctypes.POINTER(mpdgram_public_key)),
+        ("authority_count", ctypes.c_size_t),
+        ("fleet_name", ctypes.c_char_p),
     ]
 
 
@@ -116,6 +119,9 @@ class mpdgram_gateway_config(ctypes.Structure):
         ("policy", ctypes.POINTER(mpdgram_policy)),
         ("capture_file", ctypes.c_char_p),
         ("log_retention_s", ctypes.c_int64),
+        ("authorities", ctypes.POINTER(mpdgram_public_key)),
+        ("authority_count", ctypes.c_size_t),
+        ("fleet_name", ctypes.c_char_p),
     ]
 
 

@@ -44,18 +44,6 @@ class GatewayAddress:
 
 
 @dataclass(frozen=True)
-class GatewayList:
-    """The gateways of a fleet. `version` is not 0, and greater after each change.
-
-    Robots keep a gateway that is no longer listed as a fallback, unless its key is revoked.
-    """
-
-    version: int
-    gateways: Sequence[GatewayAddress]
-    revoked_keys: Sequence[PublicKey] = ()
-
-
-@dataclass(frozen=True)
 class PathConfig:
     """One of a robot's paths.
 
@@ -79,6 +67,8 @@ class EndpointConfig:
     """`state_directory` holds the logs, whose segments are deleted after `log_retention`, if set.
 
     `capture_file`, if set, is replaced with a pcap file of every packet.
+    `authorities` may sign the gateway list, and each can revoke those before it.
+    `fleet_name` must equal the `fleet` line of that list, if it has one.
     """
 
     private_key: PrivateKey
@@ -86,6 +76,8 @@ class EndpointConfig:
     policy: TransportPolicy = TransportPolicy()
     log_retention: float | None = None
     capture_file: FilePath | None = None
+    authorities: Sequence[PublicKey] = ()
+    fleet_name: str = ""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -3,9 +3,9 @@
 from collections.abc import Iterable
 from ctypes import byref, c_char_p, c_uint32, c_void_p
 
-from ._config_encoding import encode_gateway_config, encode_gateway_list, encode_robots
+from ._config_encoding import encode_gateway_config, encode_robots
 from ._library import blocking_library, check_status, check_uint32, encode_text, library
-from .config import GatewayConfig, GatewayList
+from .config import GatewayConfig
 from .datagram import (
     DEFAULT_LIFETIME,
     Payload,
@@ -98,10 +98,9 @@ class Gateway(Endpoint):
         encoded_robots = encode_robots(robots)
         self._call(library.mpdgram_gateway_set_robots, encoded_robots, len(encoded_robots))
 
-    def set_gateway_list(self, gateway_list: GatewayList) -> None:
-        """Publish `gateway_list` to the robots. Each worker needs the call."""
-        encoded_list = encode_gateway_list(gateway_list)
-        self._call(library.mpdgram_gateway_set_gateway_list, byref(encoded_list))
+    def set_gateway_list(self, signed_text: str) -> None:
+        """Publish the content of a file that `mpdgram sign` has signed, on each worker."""
+        self._call(library.mpdgram_gateway_set_signed_list, encode_text(signed_text))
 
 
 def open_gateway(config: GatewayConfig) -> Gateway:

@@ -1,0 +1,116 @@
+#include "core/membership/saved_state.h"
+
+#include <charconv>
+
+#include <fmt/format.h>
+
+#include "base/checksum.h"
+#include "base/text_lines.h"
+#include "core/crypto/key_text.h"
+#include "core/membership/gateway_list_text.h"
+
+namespace mpdgram::membership {
+namespace {
+
+/// Release 0.4.0 saved a series of directories, and used the last. A line starts with this once for
+/// each earlier directory.
+constexpr std::string_view kUnconfirmedPrefix = "unconfirmed ";
+constexpr std::size_t kMaxDirectoryCount = 8;
+
+std::string format_checksum_line(std::string_view text) {
+  return fmt::format("checksum {:08x}\n", compute_checksum(text));
+}
+
+/// Returns the number at the start of `text`, or 0.
+std::uint64_t read_version(std::string_view text) {
+  std::uint64_t version = 0;
+  std::from_chars(text.begin(), text.end(), version);
+  return version;
+}
+
+void parse_state_line(std::string_view line, SavedState& state) {
+  const auto [keyword, value] = split_keyword(line);
+  const auto [key_text, remaining_text] = split_keyword(value);
+  const auto key = parse_public_key(key_text);
+  if (keyword == "signed-list") {
+    if (auto list =
+            decode_signed_list(crypto::decode_base64(value).value_or(std::vector<std::byte>{}))) {
+      state.list = std::move(*list);
+    }
+  } else if (keyword == "version") {
+    state.unsigned_state.version = read_version(value);
+  } else if (keyword == "configured" && key) {
+    state.configured_keys.push_back(*key);
+  } else if (keyword == "revoked" && key) {
+    state.unsigned_state.pending_revocations.push_back(*key);
+  } else if (keyword == "ended-revocation" && key) {
+    state.unsigned_state.ended_revocations.emplace(*key, read_version(remaining_text));
+  } else {
+    state.directory.parse_line(line);
+  }
+}
+
+/// Returns the last of `states`, with the gateways of the first as fallbacks.
+SavedState merge_unconfirmed_states(std::vector<SavedState> states) {
+  const SavedState& confirmed = states.front();
+  SavedState state = std::move(states.back());
+  state.configured_keys = confirmed.configured_keys;
+  std::set<PublicKey>& keys = state.unsigned_state.unconfirmed_keys;
+  for (const GatewayAddress& gateway : state.directory.list_gateways()) {
+    keys.insert(gateway.public_key);
+  }
+  for (const GatewayAddress& gateway : confirmed.directory.list_gateways()) {
+    keys.erase(gateway.public_key);
+    state.directory.add_fallback(gateway);
+  }
+  for (const PublicKey& key : state.directory.get_retired_keys()) {
+    if (!confirmed.directory.get_retired_keys().contains(key)) {
+      keys.insert(key);
+    }
+  }
+  return state;
+}
+
+}  // namespace
+
+std::string format_saved_state(const SavedState& state) {
+  // The version and the members repeat the list, for people and in case its line is damaged.
+  std::string text =
+      fmt::format("version {}\n{}", state.list->id.version, state.directory.format_text());
+  for (const PublicKey& key : state.configured_keys) {
+    text += fmt::format("configured {}\n", to_string(key));
+  }
+  text += fmt::format("signed-list {}\n", crypto::encode_base64(state.list->bytes));
+  return format_checksum_line(text) + text;
+}
+
+SavedState parse_saved_state(std::string_view text) {
+  const bool is_intact = text.starts_with(format_checksum_line(text.substr(text.find('\n') + 1)));
+  std::vector<SavedState> states(1);
+  for (const TextLine& line : split_content_lines(text)) {
+    std::size_t index = 0;
+    std::string_view remaining_text = line.text;
+    for (; remaining_text.starts_with(kUnconfirmedPrefix); ++index) {
+      remaining_text.remove_prefix(kUnconfirmedPrefix.size());
+    }
+    if (index < (is_intact ? kMaxDirectoryCount : 1)) {
+      states.resize(std::max(states.size(), index + 1));
+      parse_state_line(remaining_text, states[index]);
+    }
+  }
+  SavedState state =
+      states.size() == 1 ? std::move(states.front()) : merge_unconfirmed_states(std::move(states));
+  state.is_damaged = !is_intact;
+  if (state.is_damaged) {
+    state.configured_keys.clear();
+  }
+  if (state.is_damaged || state.list) {
+    state.unsigned_state = {};
+  }
+  if (state.list) {
+    state.directory.adopt_list(state.list->content);
+  }
+  return state;
+}
+
+}  // namespace mpdgram::membership
