@@ -36,22 +36,24 @@ class MultiHostRun:
     def start_traffic(self):
         """Starts every host, and returns after one second of traffic."""
         self.hosts = [self.start_host(index) for index in range(len(ROLES))]
-        start_time = max(wait_for_traffic_start(self.output, index) for index in range(len(ROLES)))
-        time.sleep(max(start_time + 1 - time.time(), 0))
+        self.start_time = max(wait_for_traffic_start(self.output, index)
+                              for index in range(len(ROLES)))
+        time.sleep(max(self.start_time + 1 - time.time(), 0))
 
     def get_report(self):
         assert [host.wait_for_exit() for host in self.hosts] == [0] * len(ROLES)
         return get_safe_report(self.fleet, "check", self.scenario, self.output)
 
 
-def test_killed_gateway_host_rejoins(fleet):
-    run = MultiHostRun(fleet, 8)
+def test_killed_gateway_host_rejoins(fleet, real_time):
+    run = MultiHostRun(fleet, 16)
     run.start_traffic()
     run.hosts[1].stop(signal.SIGKILL)
     time.sleep(1)
     run.hosts[1].start()
     time.sleep(1)
     run.hosts[2].stop(signal.SIGKILL)
+    kill_time_s = time.time() - run.start_time
     assert [run.hosts[index].wait_for_exit() for index in (0, 1, 3, 4)] == [0] * 4
 
     result = fleet.run_command("check", run.scenario, run.output)
@@ -60,7 +62,9 @@ def test_killed_gateway_host_rejoins(fleet):
     run.hosts[2].start()
     report = run.get_report()
     assert {"host 1 was killed", "host 2 was killed"} <= set(report["external_faults"])
-    assert sum(interval["delivered"] for interval in report["timeline"][-10:]) > 0
+    delivery_times_s = [entry["time_s"] for entry in report["timeline"] if entry["delivered"]]
+    assert max(delivery_times_s) > kill_time_s + 0.5
+    real_time.check_count(max(delivery_times_s) < 15, 0, "last seconds without a delivery")
     assert (report["hosts"], report["bottleneck_slices"]) == (5, 2)
     assert len(list(run.output.iterdir())) == len(ROLES)
 

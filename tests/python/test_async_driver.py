@@ -289,3 +289,31 @@ async def test_drives_endpoint_that_reuses_the_descriptor_of_an_aborted_one(tmp_
         async with mpdgram.AsyncDriver(client):
             with mock.patch.object(client, "process", is_processed.set):
                 await asyncio.wait_for(is_processed.wait(), 10)
+
+
+def test_concurrent_aborts_free_the_endpoint_once(pair):
+    handle, destroy, pointers = pair.gateway._handle, blocking_library.mpdgram_destroy, []
+    barrier, lock = threading.Barrier(2), handle._lock
+
+    class ContendedLock:
+        """Lets neither thread in before both have seen the endpoint."""
+
+        def __enter__(self):
+            barrier.wait(TIMEOUT_S)
+            lock.acquire()
+
+        def __exit__(self, *_):
+            lock.release()
+
+    def record_destroy(pointer):
+        pointers.append(pointer)
+        destroy(pointer)
+
+    gc.collect()
+    with mock.patch.object(handle, "_lock", ContendedLock()), mock.patch.object(
+            blocking_library, "mpdgram_destroy", record_destroy):
+        thread = threading.Thread(target=handle.release)
+        thread.start()
+        handle.release()
+        thread.join()
+    assert len(pointers) == 1

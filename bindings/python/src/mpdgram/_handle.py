@@ -70,7 +70,8 @@ class Handle:
         with self._lock:
             self._is_released = True
             self.end_waits()
-            if not self._is_in_call:
+            # Another thread may have freed the endpoint while this one waited for the lock.
+            if not self._is_in_call and self._pointer is not None:
                 pointer, self._pointer = self._pointer, None
                 if detaches_child and self._is_usable_in_child and not self._is_inherited:
                     library.mpdgram_close(pointer)
