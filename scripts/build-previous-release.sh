@@ -4,13 +4,13 @@
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
-readonly release_commit=5c6b174b4d993a1f275f1df32caab99f971dbdb2 # 0.3.0
+readonly release_commit=fbda4e4f2439b5e4e436ddc923afd2649f3a1fb4 # 0.4.0
 readonly directory=$PWD/build-previous
 
 install_packages build
 mkdir -p "$directory/source"
 git archive "$release_commit" | tar --extract --directory="$directory/source"
 cd "$directory/source"
-configure_build "$directory/build" -DMPDGRAM_BUILD_TESTS=OFF -DMPDGRAM_USE_IPSEC_MB=OFF \
-  -DCMAKE_CXX_FLAGS_RELEASE=-Og -DCMAKE_INSTALL_PREFIX="$directory/prefix"
+configure_build "$directory/build" -DMPDGRAM_BUILD_TESTS=OFF -DCMAKE_CXX_FLAGS_RELEASE=-Og \
+  -DCMAKE_INSTALL_PREFIX="$directory/prefix"
 build_targets "$directory/build" install

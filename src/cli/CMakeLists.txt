@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(mpdgram_cli ${sources})
-target_link_libraries(mpdgram_cli PRIVATE
+add_library(mpdgram_cli_objects OBJECT ${sources})
+target_link_libraries(mpdgram_cli_objects PUBLIC
   absl::time
   CLI11::CLI11
   mpdgram_bench
@@ -14,6 +14,9 @@ target_link_libraries(mpdgram_cli PRIVATE
   mpdgram_reconcile
   mpdgram_timeline
 )
-target_compile_definitions(mpdgram_cli PRIVATE MPDGRAM_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(mpdgram_cli_objects PRIVATE MPDGRAM_VERSION="${PROJECT_VERSION}")
+
+add_executable(mpdgram_cli)
+target_link_libraries(mpdgram_cli PRIVATE mpdgram_cli_objects)
 set_target_properties(mpdgram_cli PROPERTIES OUTPUT_NAME mpdgram
                                              RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

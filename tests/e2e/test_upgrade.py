@@ -9,10 +9,12 @@ import sys
 import pytest
 
 from commands import build_project, run_command
-from daemons import TIMEOUT_S, Link, send_until_received
+from daemons import TIMEOUT_S, Link, send_until_received, wait_until
 from example_programs import start_examples, wait_for_more_datagrams
 
 pytestmark = [pytest.mark.packaging, pytest.mark.timeout(1800)]
+
+WIRE_VERSIONS = r"with wire version 5, .* 0\.4\.0 \(wire version 4\)"
 
 
 @pytest.fixture(scope="module")
@@ -76,10 +78,40 @@ def test_both_ends_report_the_version_mismatch(fleet, binaries, gateway_release,
     gateway = fleet.start_gateway()
     fleet.binary = binaries[robot_release]
     robot = fleet.start_robot(key, [gateway], is_connection_expected=False)
-    robot.wait_for_log("handshake rejected (unsupported_version)")
-    assert "unsupported_version" in robot.run_status()
+    robot.wait_for_log("handshake rejected (unsupported_version")
+    statuses = {robot_release: robot.run_status()}
     fleet.binary = binaries[gateway_release]
-    assert "unsupported_version" in gateway.run_status()
+    statuses[gateway_release] = wait_until(
+        lambda: "unsupported_version" in (status := gateway.run_status()) and status,
+        "the gateway's status has the rejection")
+    assert "unsupported_version" in statuses[robot_release]
+    assert re.search(WIRE_VERSIONS, statuses["new"])
+
+
+def test_new_operator_names_the_versions_to_old_gateways(fleet, binaries):
+    fleet.binary = binaries["old"]
+    key, gateway = fleet.authorize_operator("alice"), fleet.start_gateway()
+    fleet.binary = binaries["new"]
+    operator = fleet.start_operator(key, "r1", [gateway], "--timeout-s=600")
+    pattern = "the gateways have another wire version: .*" + WIRE_VERSIONS
+    wait_until(lambda: re.search(pattern, operator.read_log()), "the operator logs why it waits")
+
+
+@pytest.mark.parametrize("daemon_release, message", [
+    ("old", r"daemon has client protocol version 2, but this library \(.*\) has version 3"),
+    ("new", "daemon has client protocol version 3, but this library has version 2"),
+])
+def test_client_names_both_protocol_versions(fleet, binaries, old_prefix, new_prefix, monkeypatch,
+                                             daemon_release, message):
+    fleet.binary = binaries[daemon_release]
+    gateway = fleet.start_gateway()
+    prefix = new_prefix if daemon_release == "old" else old_prefix
+    monkeypatch.setenv("MPDGRAM_LIBRARY", str(prefix / "lib/libmpdgram.so"))
+    monkeypatch.setenv("PYTHONPATH", str(prefix / "lib/python3/dist-packages"))
+    program = "import mpdgram as m, sys; m.open_client(m.ClientConfig(socket_path=sys.argv[1]))"
+    result = subprocess.run([sys.executable, "-c", program, gateway.state_directory],
+                            capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert re.search(message, result.stderr)
 
 
 def restart_daemon(daemon, binary):

@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <array>
 
+#include <fmt/format.h>
+
+#include "base/software_version.h"
+
 namespace mpdgram::subflow {
 namespace {
 
@@ -190,6 +194,13 @@ bool is_version_mismatch(const wire::ResetCause& cause) {
           cause.code == wire::ResetCode::mandatory_error) &&
          wire::is_feature_option(OptionType{cause.data[0]}) &&
          is_version_feature(Feature{cause.data[1]});
+}
+
+std::string describe_wire_version() {
+  return fmt::format(
+      "this is mpdgram {} with wire version {}, which cannot connect to mpdgram 0.4.0 (wire "
+      "version 4) or earlier; upgrade the other end",
+      format_version(get_software_version()), kExtensionVersion);
 }
 
 }  // namespace mpdgram::subflow

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 
 #include <boost/container/static_vector.hpp>
 
@@ -69,5 +70,7 @@ class FeatureNegotiation {
 /// Returns true if `cause`, from handle_options or from the peer's Reset, says that the two ends
 /// have no common version of MP-DCCP or of the extension.
 [[nodiscard]] bool is_version_mismatch(const wire::ResetCause& cause);
+/// Returns the cause and the remedy of a handshake that fails with `unsupported_version`.
+[[nodiscard]] std::string describe_wire_version();
 
 }  // namespace mpdgram::subflow

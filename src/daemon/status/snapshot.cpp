@@ -5,7 +5,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/software_version.h"
 #include "core/subflow/feature_negotiation.h"
 #include "daemon/common/logging.h"
 #include "runtime/io/clock.h"
@@ -68,18 +67,11 @@ void track_removed_paths(const Snapshot& previous, Snapshot& latest) {
 
 std::string describe_rejection(RejectionReason reason) {
   if (reason == RejectionReason::unsupported_version) {
-    return "unsupported_version: " + describe_wire_version();
+    return "unsupported_version: " + subflow::describe_wire_version();
   }
   return reason == RejectionReason::unauthorized
              ? "unauthorized: the gateway does not list this key, or its own public key differs"
              : std::string{to_string(reason)};
-}
-
-std::string describe_wire_version() {
-  return fmt::format(
-      "this is mpdgram {} with wire version {}, which cannot connect to mpdgram 0.4.0 (wire "
-      "version 4) or earlier; upgrade the other end",
-      format_version(get_software_version()), subflow::kExtensionVersion);
 }
 
 void ConnectionSnapshot::handle_event(const Event& event, std::string_view peer_name) {

@@ -117,7 +117,5 @@ void subtract_counters(ChannelCounters& later, const ChannelCounters& earlier);
 
 /// Returns the name of `reason`, followed by its causes if it has several.
 [[nodiscard]] std::string describe_rejection(RejectionReason reason);
-/// Returns the cause and the remedy of a handshake that fails with `unsupported_version`.
-[[nodiscard]] std::string describe_wire_version();
 
 }  // namespace mpdgram::daemon

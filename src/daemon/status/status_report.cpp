@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "core/subflow/feature_negotiation.h"
 #include "daemon/status/membership_report.h"
 
 namespace mpdgram::daemon {
@@ -229,7 +230,7 @@ void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
       rejections[static_cast<std::size_t>(DropReason::unsupported_version)] > 0;
   report_if(sum_counts(rejections) > 0, "handshakes rejected{}",
             format_reasons<DropReason>(rejections) +
-                (has_version_mismatch ? ": " + describe_wire_version() : ""));
+                (has_version_mismatch ? ": " + subflow::describe_wire_version() : ""));
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include "core/subflow/feature_negotiation.h"
+
 namespace mpdgram::takeover {
 namespace {
 
@@ -40,7 +42,7 @@ void Link::handle_event(const Event& event) {
     name = endpoint.get_peer(event.peer)->name;  // The gateway may have moved.
     epoch = event.epoch;
     is_connected = is_reachable = true;
-    is_unauthorized = false;
+    rejection_reason.reset();
     answer.reset();
     has_status = false;
     connection_time = endpoint.get_time();
@@ -50,7 +52,9 @@ void Link::handle_event(const Event& event) {
              reachability != nullptr && event.epoch == epoch) {
     is_reachable = reachability->is_reachable;
   } else if (const auto* rejected = std::get_if<Rejected>(&event.detail)) {
-    is_unauthorized = rejected->reason == RejectionReason::unauthorized;
+    const bool is_permanent = rejected->reason == RejectionReason::unauthorized ||
+                              rejected->reason == RejectionReason::unsupported_version;
+    rejection_reason = is_permanent ? std::optional{rejected->reason} : std::nullopt;
   }
   if (is_reachable != was_reachable) {
     reachability_time = endpoint.get_time();
@@ -91,7 +95,7 @@ Duration Link::measure_rtt() const {
 
 bool Link::awaits_answer(TimePoint now) const {
   if (!is_connected) {
-    return epoch == 0 && !is_unauthorized && now < connection_time + kFirstConnectionTimeout;
+    return epoch == 0 && !rejection_reason && now < connection_time + kFirstConnectionTimeout;
   }
   // A gateway that does not have the robot stays silent, so it gets the time for two requests.
   const bool has_robot = answer && answer->progress == RequestProgress::forwarded;
@@ -111,15 +115,22 @@ std::string describe_silence(const std::deque<Link>& links) {
   // A gateway that knows the robot and is not connected to it sends no answer.
   const auto get_rank = [](const Link& link) {
     const bool has_robot = link.answer && link.answer->progress >= RequestProgress::robot_silent;
-    return std::tuple{link.is_connected, has_robot, !link.answer,
-                      link.answer.value_or(GatewayAnswer{}).progress, link.is_unauthorized};
+    return std::tuple{link.is_connected,
+                      has_robot,
+                      !link.answer,
+                      link.answer.value_or(GatewayAnswer{}).progress,
+                      link.rejection_reason == RejectionReason::unauthorized,
+                      link.rejection_reason.has_value()};
   };
   const Link& link = *std::ranges::max_element(links, {}, get_rank);
   if (link.is_connected) {
     return link.answer ? describe_progress(link.answer->progress, link.name)
                        : "it is not connected to any reachable gateway";
   }
-  return link.is_unauthorized
+  if (link.rejection_reason == RejectionReason::unsupported_version) {
+    return "the gateways have another wire version: " + subflow::describe_wire_version();
+  }
+  return link.rejection_reason
              ? "this key is not in the gateways' operators file, or a gateway's public key is wrong"
              : "no gateway accepted a connection; check their addresses and public keys";
 }

@@ -15,7 +15,8 @@ struct Link {
   std::string name;  ///< Of the gateway.
   Epoch epoch = 0;   ///< Of the latest connection.
   bool is_connected = false;
-  bool is_unauthorized = false;  ///< The gateway has rejected the latest handshake.
+  /// Why the gateway has rejected the latest handshake, if a retry cannot succeed.
+  std::optional<RejectionReason> rejection_reason;
   /// The latest answer on the current connection.
   std::optional<GatewayAnswer> answer;
   bool has_status = false;  ///< A robot has answered on the current connection.
