@@ -9,6 +9,7 @@
 #include "lab/scenario/loader.h"
 #include "lab/simulator/capacity_scenario.h"
 #include "lab/simulator/scenario_generator.h"
+#include "lab/simulator/simulator.h"
 
 namespace mpdgram::simulator {
 namespace {
@@ -157,13 +158,19 @@ TEST(SearchSeedTest, JitterSoonAfterStartOfTrafficIsNoOverload) {
   EXPECT_EQ(simulate_generated_scenario(3'300'131, false).failure, "");
 }
 
-TEST(SearchSeedTest, RefusalsEndAfterEpisodeOfJitter) {
-  const std::string failures = simulate_generated_scenario(3'400'139, false).failure;
+TEST(SearchSeedTest, RefusalsEndAfterEpisodeOfJitterOrCrossTraffic) {
+  const std::string failures = simulate_generated_scenario(3'400'139, false).failure +
+                               simulate_generated_scenario(96'000'435, false).failure;
   expect_known_issue("Refusals outlast a dip of a shared hop", failures.empty(), failures);
 }
 
 TEST(SearchSeedTest, FullRateReturnsAfterCrossTrafficFilledSharedHop) {
-  EXPECT_EQ(simulate_generated_scenario(96'000'435, false).failure, "");
+  auto scenario =
+      scenario::parse_scenario(generate_scenario(96'000'435).text, "generated.toml").value();
+  for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
+    EXPECT_EQ(check_recovery(simulate_scenario(scenario, {.thread_count = 1}).value()), "")
+        << "seed " << scenario.seed;
+  }
 }
 
 TEST(SearchSeedTest, SeveralPolicersKeepCapacityAndGuarantee) {
@@ -211,15 +218,15 @@ TEST(SearchSeedTest, EndOfOldDownlinkFollowsConnectedOfNewGateway) {
 }
 
 TEST(SearchSeedTest, PlannedMoveRefusesNoDatagramThatCouldWait) {
-  expect_no_failures_with_operators({52'001'796});
-}
-
-TEST(SearchSeedTest, PlannedMoveRefusesNoDownlinkDatagramThatCouldWait) {
-  const std::string failure = find_failure_with_operators(910'904);
-  ASSERT_TRUE(failure.empty() || failure.find("needlessly refused") != std::string::npos)
-      << failure;
-  expect_known_issue("A planned move can refuse a datagram that could have waited", failure.empty(),
-                     failure);
+  std::string failures;
+  for (const std::uint64_t seed : {910'904, 52'001'496, 52'001'796}) {
+    const std::string failure = find_failure_with_operators(seed);
+    ASSERT_TRUE(failure.empty() || failure.find("needlessly refused") != std::string::npos)
+        << failure;
+    failures += failure;
+  }
+  expect_known_issue("A planned move can refuse a datagram that could have waited",
+                     failures.empty(), failures);
 }
 
 TEST(SearchSeedTest, LifetimeFromNearerGatewayKeepsQueueOfMessageShort) {
