@@ -79,6 +79,20 @@ TEST_F(PacketValidationTest, IgnoresUnknownOptionsAndThoseNotAllowedOnData) {
   EXPECT_TRUE(recorded_packets.empty());
 }
 
+TEST(ScanOptionsTest, UnknownOptionReachesControlPlaneOnlyIfMandatory) {
+  const auto has_control_options = [](const std::string& text) {
+    wire::TransferOptions transfer_options;
+    return scan_options(wire::parse_hex(text), transfer_options).has_control_options;
+  };
+  for (const char* text : {"1e", "6402", "7f03aa", "7b04 63aa"}) {
+    EXPECT_FALSE(has_control_options(text)) << text;
+    EXPECT_TRUE(has_control_options(std::string{"01"} + text)) << text;
+  }
+  for (const char* text : {"7d03 63", "2e03 63", "22046301"}) {
+    EXPECT_TRUE(has_control_options(text)) << text;
+  }
+}
+
 TEST_F(PacketValidationTest, MandatoryOptionFaultsResetTheSubflow) {
   const std::vector<std::pair<std::string, wire::ResetCause>> faults{
       {"01 6404aabb", {wire::ResetCode::mandatory_error, {100, 0xAA, 0xBB}}},

@@ -1,5 +1,5 @@
 mpdgram_add_test(daemon
-  SOURCES config_test.cpp response_server_test.cpp robot_identity_test.cpp
+  SOURCES record_serializer_test.cpp config_test.cpp response_server_test.cpp robot_identity_test.cpp
           metrics_response_test.cpp peer_file_test.cpp port_registry_test.cpp status_test.cpp
   DEPENDS mpdgram_daemon_services)
 mpdgram_add_test(channels

@@ -19,7 +19,8 @@ TEST(CapabilitiesTest, BothEndsOfConnectionLearnThem) {
   EXPECT_TRUE(fleet.gateways[0].get_core().get_peer_capabilities(PeerId{}).none());
   fleet.run_for(1s);
   EXPECT_EQ(fleet.robots[0].get_core().get_peer_capabilities(), wire::get_own_capabilities());
-  EXPECT_EQ(fleet.gateways[0].get_core().get_peer_capabilities(PeerId{}), wire::get_own_capabilities());
+  EXPECT_EQ(fleet.gateways[0].get_core().get_peer_capabilities(PeerId{}),
+            wire::get_own_capabilities());
 }
 
 TEST(CapabilitiesTest, ClientLearnsThoseOfDaemon) {

@@ -16,6 +16,7 @@
 //
 // The decoder also calls the message's `bool is_valid() const`, if it has one.
 
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -39,7 +40,7 @@ struct InUnit {
   template <typename Value>
   static Encoded to_encoded(Value value) {
     const auto count = std::chrono::round<Unit>(value).count();
-    return count < 0 ? 0 : count > UINT32_MAX ? UINT32_MAX : static_cast<Encoded>(count);
+    return static_cast<Encoded>(std::clamp<std::int64_t>(count, 0, UINT32_MAX));
   }
   template <typename Value>
   static void from_encoded(Encoded count, Value& value) {

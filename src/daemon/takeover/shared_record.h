@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "core/wire/serializer.h"
+#include "daemon/takeover/record_serializer.h"
 #include "mpdgram/datagram.h"
 
 namespace mpdgram::daemon {
@@ -22,15 +22,12 @@ class SharedRecord {
   /// Returns nothing if there is no `Value` that this user has stored.
   template <typename Value>
   [[nodiscard]] std::optional<Value> load_value() const {
-    return wire::deserialize_value<Value>(read_bytes());
+    return deserialize_record<Value>(read_bytes());
   }
   /// A failure does not leave the previous value.
   template <typename Value>
   [[nodiscard]] Result<void> store_value(const Value& value) const {
-    std::vector<std::byte> bytes(wire::get_serialized_size(value));
-    wire::ByteWriter writer{bytes};
-    wire::serialize_value(value, writer);
-    return write_bytes(bytes);
+    return write_bytes(serialize_record(value));
   }
   void remove_value() const;
 
