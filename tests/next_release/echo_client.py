@@ -35,7 +35,7 @@ def main(role: str, state_directory: str) -> None:
             if isinstance(event, mpdgram.Reset):
                 print(event, flush=True)
         if role == "operator":
-            print("sending", number, flush=True)
+            print("sending", number, time.monotonic(), flush=True)
             send_payload(client, prefix + b"%d" % number)
         time.sleep(0.01)
 

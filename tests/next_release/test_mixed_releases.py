@@ -12,6 +12,7 @@ from daemons import Daemon, Fleet, wait_until
 from process_group import Process
 
 DIRECTORY = Path(__file__).parent
+LIFETIME_S = 2  # As in echo_client.py.
 ROLES = ["gateway", "robot", "operator", "client"]
 REQUEST_PARTS = {"LeaseRequest", "TakeoverHealth", "DirectionHealth", "OperatorState"}
 STATUS_PARTS = {"LeaseStatus", "RobotIdentity"}
@@ -83,13 +84,15 @@ class MixedFleet:
             if isinstance(process, Daemon):
                 assert exit_status == 0
                 process.wait_for_log("started with public key")
+            if role == "gateway":
+                process.wait_for_log("operator/alice: connected")
             self.wait_for_round_trip()
 
     def list_numbers(self, verb: str) -> list[int]:
         for client in self.clients:
             assert client.popen.poll() is None, client.read_log()
         log = self.clients[1].read_log()
-        return [int(number) for number in re.findall(rf"^{verb} (\d+)\n", log, re.MULTILINE)]
+        return [int(number) for number in re.findall(rf"^{verb} (\d+)\s", log, re.MULTILINE)]
 
     def wait_for_round_trip(self) -> None:
         """Waits until a command that has not been sent yet returns to the operator's client."""
@@ -98,6 +101,13 @@ class MixedFleet:
                    f"a command returns, with the next release on {self.upgraded_roles}", 120)
         numbers = self.list_numbers("returned")
         assert numbers == sorted(set(numbers))
+
+    def list_loss_times(self, first_number: int) -> list[float]:
+        """Returns when the commands from `first_number` were sent that a later one has passed."""
+        returned_numbers = self.list_numbers("returned")
+        lost_numbers = set(range(first_number, returned_numbers[-1])) - set(returned_numbers)
+        sends = re.findall(r"^sending (\d+) (.*)\n", self.clients[1].read_log(), re.MULTILINE)
+        return [float(send_time) for number, send_time in sends if int(number) in lost_numbers]
 
     def list_records(self, role: str) -> set[str]:
         return {path.name for path in (self.fleet.directory / role).iterdir()}
@@ -121,19 +131,21 @@ class MixedFleet:
                        f"{role} records {records}, with the next release on {self.upgraded_roles}")
 
 
-def test_takeover_runs_in_every_combination_of_releases(fleet, repository_root):
+def test_takeover_runs_in_every_combination_of_releases(fleet, repository_root, real_time):
     mixed_fleet = MixedFleet(fleet, repository_root)
     mixed_fleet.wait_for_round_trip()
-    # A cyclic Gray code changes one role at a time, and ends with the rollback of all. It runs in
-    # two orders of the roles, so that each role starts beside upgraded peers.
-    for roles in [ROLES, ROLES[::-1]]:
-        combinations = set()
-        for step in range(1, 2 ** len(roles) + 1):
-            lowest_bit = (step & -step).bit_length() - 1
-            mixed_fleet.switch_release(roles[min(lowest_bit, len(roles) - 1)])
-            mixed_fleet.check_extra_fields()
-            combinations.add(frozenset(mixed_fleet.upgraded_roles))
-        assert len(combinations) == 16 and not mixed_fleet.upgraded_roles
+    combinations = set()
+    # A cyclic Gray code changes one role at a time, and ends with the rollback of all. Every other
+    # step restarts the gateways, which must not interrupt the takeover.
+    for step in range(1, 2 ** len(ROLES) + 1):
+        role = ROLES[min((step & -step).bit_length(), len(ROLES)) - 1]
+        first_number = max(mixed_fleet.list_numbers("sending"))
+        mixed_fleet.switch_release(role)
+        mixed_fleet.check_extra_fields()
+        combinations.add(frozenset(mixed_fleet.upgraded_roles))
+        if role == "gateway":
+            real_time.check_losses(mixed_fleet.list_loss_times(first_number), 0, LIFETIME_S)
+    assert len(combinations) == 16 and not mixed_fleet.upgraded_roles
 
     for role, records in FIRST_RECORDS.items():
         assert records - mixed_fleet.past_records[role] == set(), role

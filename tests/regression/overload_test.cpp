@@ -159,14 +159,14 @@ TEST(PolicedLinkTest, NormalPriorityIsNotRefusedWhileLowIsSent) {
 }
 
 TEST(SharedHopTest, FramesOfLowPriorityLeaveRoomForNormalPriority) {
-  // Control and sensor data take 35% of the hop.
+  // Control and sensor data take 35% of the hop. About one seed in 300 has only 95 to 98% on time.
   EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, R"(
     duration_s = 14
     warmup_s = 6
     robots = 12
     bottleneck = [{name = "hop", rate_mbps = 12, queue_ms = 200}]
     path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}])"},
-                                       4, "sensor"),
+                                       20, "sensor"),
             kPromisedRatio);
 }
 

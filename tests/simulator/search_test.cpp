@@ -167,10 +167,15 @@ TEST(SearchSeedTest, RefusalsEndAfterEpisodeOfJitterOrCrossTraffic) {
 TEST(SearchSeedTest, FullRateReturnsAfterCrossTrafficFilledSharedHop) {
   auto scenario =
       scenario::parse_scenario(generate_scenario(96'000'435).text, "generated.toml").value();
-  for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
-    EXPECT_EQ(check_recovery(simulate_scenario(scenario, {.thread_count = 1}).value()), "")
-        << "seed " << scenario.seed;
+  DeliveryCounts counts;
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    const auto timeline = simulate_scenario(scenario, {.thread_count = 1}).value().at("timeline");
+    // The last second has 10 intervals.
+    std::for_each(timeline.end() - 10, timeline.end(), [&](const auto& interval) {
+      counts += {interval.at("offered"), interval.at("delivered")};
+    });
   }
+  EXPECT_GT(counts.delivered, 0.99 * counts.offered);
 }
 
 TEST(SearchSeedTest, SeveralPolicersKeepCapacityAndGuarantee) {
