@@ -31,6 +31,7 @@ set(MPDGRAM_PROGRAM_LAYERS
   src/runtime/reconcile
   src/runtime/timeline
   src/runtime/settings
+  src/runtime/program
   src/takeover
   src/takeover/lease
   src/takeover/relay

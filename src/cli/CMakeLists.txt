@@ -5,6 +5,7 @@ target_link_libraries(mpdgram_cli_objects PUBLIC
   CLI11::CLI11
   mpdgram_bench
   mpdgram_emulator
+  mpdgram_program
   mpdgram_report
   mpdgram_scenario
   mpdgram_base
@@ -14,7 +15,11 @@ target_link_libraries(mpdgram_cli_objects PUBLIC
   mpdgram_reconcile
   mpdgram_timeline
 )
-target_compile_definitions(mpdgram_cli_objects PRIVATE MPDGRAM_VERSION="${PROJECT_VERSION}")
+include(GNUInstallDirs)
+file(RELATIVE_PATH preload_path ${CMAKE_INSTALL_FULL_BINDIR}
+     ${CMAKE_INSTALL_FULL_LIBDIR}/mpdgram/libmpdgram-preload.so)
+target_compile_definitions(mpdgram_cli_objects PRIVATE MPDGRAM_VERSION="${PROJECT_VERSION}"
+                                                       MPDGRAM_PRELOAD_PATH="${preload_path}")
 
 add_executable(mpdgram_cli)
 target_link_libraries(mpdgram_cli PRIVATE mpdgram_cli_objects)

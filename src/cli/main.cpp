@@ -45,7 +45,7 @@ void check_cryptography(const CLI::App& app) {
   }
 }
 
-int run_command(int argument_count, char** arguments) {
+int run_command(std::span<char*> arguments) {
   log::set_diagnostic_handler(daemon::log_diagnostic);
   CLI::App app{"Deadline-aware multipath datagram transport", "mpdgram"};
   app.set_version_flag("--version", "mpdgram " MPDGRAM_VERSION);
@@ -58,6 +58,7 @@ int run_command(int argument_count, char** arguments) {
   add_gateway_command(app, exit_status);
   add_robot_command(app, exit_status);
   add_operator_command(app, exit_status);
+  add_exec_command(app, split_program_arguments(arguments), exit_status);
   add_emulator_command(app, exit_status);
   add_report_command(app, exit_status);
   add_status_command(app, exit_status);
@@ -70,7 +71,7 @@ int run_command(int argument_count, char** arguments) {
   add_bench_command(app, exit_status);
 
   try {
-    app.parse(argument_count, arguments);
+    app.parse(static_cast<int>(arguments.size()), arguments.data());
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? kExitSuccess : kExitBadInput;
   }
@@ -86,7 +87,7 @@ int run_command(int argument_count, char** arguments) {
 
 int main(int argc, char** argv) {
   try {
-    return mpdgram::cli::run_command(argc, argv);
+    return mpdgram::cli::run_command({argv, static_cast<std::size_t>(argc)});
   } catch (const std::exception& error) {
     return mpdgram::cli::report_error({error.what()}, mpdgram::cli::kExitFailure);
   }

@@ -115,6 +115,11 @@ def test_installed_scenario_runs_without_violation(system):
     assert set(report["violations"].values()) == {0}
 
 
+def test_exec_preloads_its_library(system):
+    mappings = system.run_command("mpdgram", "exec", "--", "cat", "/proc/self/maps")
+    assert "/mpdgram/libmpdgram-preload.so" in mappings
+
+
 def test_python_example_runs_without_configuration(system):
     example = "/usr/share/doc/mpdgram/examples/python/loopback_echo.py"
     assert "echoed" in system.run_command("python3", example)

@@ -28,6 +28,11 @@ def test_find_package_builds_installed_examples(prefix, fleet, network, tmp_path
     check_video_survives_each_modem(fleet, build_directory, network)
 
 
+def test_exec_finds_the_library_of_its_prefix(prefix):
+    mappings = run_command(prefix / "bin/mpdgram", "exec", "--", "cat", "/proc/self/maps")
+    assert f"{prefix}/lib/mpdgram/libmpdgram-preload.so" in mappings
+
+
 def test_gstreamer_plugin_finds_the_library_of_its_prefix(prefix):
     plugin = prefix / "lib/gstreamer-1.0/libgstmpdgram.so"
     assert f"=> {plugin.parent}/../libmpdgram.so" in run_command("ldd", plugin)

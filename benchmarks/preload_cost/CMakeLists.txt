@@ -1,0 +1,2 @@
+add_executable(preload_cost preload_cost.cpp)
+target_link_libraries(preload_cost PRIVATE mpdgram_io)

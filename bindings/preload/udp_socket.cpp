@@ -1,0 +1,163 @@
+#include "bindings/preload/udp_socket.h"
+
+#include <netinet/in.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+
+#include "bindings/preload/datagram.h"
+#include "bindings/preload/interposition.h"
+#include "bindings/preload/process_settings.h"
+#include "runtime/io/clock.h"
+
+namespace mpdgram::preload {
+namespace {
+
+// A cache entry is one of these values, or the inode number of a UDP socket. libc closes
+// descriptors internally, so the library ignores closes: it verifies an inode number at each use,
+// and invalidates kOtherFile whenever a call may have created a UDP socket's descriptor.
+constexpr std::uint32_t kUnclassified = 0;
+constexpr std::uint32_t kBeingClassified = UINT32_MAX - 1;
+constexpr std::uint32_t kOtherFile = UINT32_MAX;
+
+constexpr std::size_t kSocketStateCount = 4096;
+constexpr int kMaxSpinCount = 4096;
+/// A waiter takes the lock from a stopped or killed holder after about 0.25 s. It counts its
+/// sleeps, because a clock would also count a pause of the whole host.
+constexpr int kMaxSleepCount = 2500;
+constexpr timespec kLockRetryInterval = io::to_timespec(std::chrono::microseconds{50});
+
+/// By descriptor. Higher descriptors are classified at each use.
+constinit std::array<std::atomic<std::uint32_t>, 65536> descriptor_cache{};
+constinit std::atomic<SocketState*> socket_states = nullptr;
+/// Used if the shared mapping fails.
+constinit std::array<SocketState, kSocketStateCount> private_socket_states{};
+constinit thread_local std::atomic<bool> holds_queue_lock = false;
+
+SocketState* get_socket_states() {
+  SocketState* states = socket_states.load();
+  if (states != nullptr) [[likely]] {
+    return states;
+  }
+  void* const mapping = mmap(nullptr, sizeof(private_socket_states), PROT_READ | PROT_WRITE,
+                             MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  auto* const new_states =
+      mapping == MAP_FAILED ? private_socket_states.data() : static_cast<SocketState*>(mapping);
+  return socket_states.compare_exchange_strong(states, new_states) ? new_states : states;
+}
+
+/// The mapping must precede any fork.
+[[gnu::constructor]] void map_socket_states() { get_socket_states(); }
+
+int read_socket_option(int descriptor, int name) {
+  int value = -1;
+  socklen_t size = sizeof(value);
+  getsockopt(descriptor, SOL_SOCKET, name, &value, &size);
+  return value;
+}
+
+/// Returns the cache entry for `descriptor`, whose socket has `inode` unless that is 0.
+std::uint32_t classify_descriptor(int descriptor, std::uint32_t inode) {
+  SocketName name{};
+  socklen_t name_size = sizeof(name);
+  if (inode == 0 || read_socket_option(descriptor, SO_PROTOCOL) != IPPROTO_UDP ||
+      read_socket_option(descriptor, SO_TYPE) != SOCK_DGRAM ||
+      getsockname(descriptor, &name.generic, &name_size) != 0 ||
+      (name.generic.sa_family != AF_INET && name.generic.sa_family != AF_INET6)) {
+    return kOtherFile;
+  }
+  if (const ProcessSettings& settings = get_settings(); settings.has_port_list()) {
+    if (name.ipv4.sin_port == 0) {
+      return kUnclassified;
+    }
+    if (std::ranges::count(settings.ports, ntohs(name.ipv4.sin_port)) == 0) {
+      return kOtherFile;
+    }
+  }
+  enable_arrival_times(descriptor);
+  return inode;
+}
+
+}  // namespace
+
+std::uint32_t read_socket_inode(int descriptor) {
+  struct stat status {};
+  return fstat(descriptor, &status) == 0 && S_ISSOCK(status.st_mode) ? status.st_ino : 0;
+}
+
+std::optional<UdpSocket> find_udp_socket(int descriptor) {
+  std::atomic<std::uint32_t> uncached_entry = kUnclassified;
+  const auto index = static_cast<std::size_t>(descriptor);
+  auto& entry = index < descriptor_cache.size() ? descriptor_cache[index] : uncached_entry;
+  std::uint32_t value = entry.load(std::memory_order_relaxed);
+  if (value == kOtherFile || descriptor < 0) [[likely]] {
+    return std::nullopt;
+  }
+  const ErrnoGuard errno_guard;
+  if (value == kUnclassified || value != read_socket_inode(descriptor)) {
+    // An invalidation in between makes the second step fail.
+    entry.store(kBeingClassified);
+    value = classify_descriptor(descriptor, read_socket_inode(descriptor));
+    std::uint32_t expected_value = kBeingClassified;
+    entry.compare_exchange_strong(expected_value, value);
+  }
+  if (value == kOtherFile || value == kUnclassified) {
+    return std::nullopt;
+  }
+  return UdpSocket{descriptor, value, get_socket_states()[value % kSocketStateCount]};
+}
+
+void invalidate_descriptor(long descriptor) {
+  if (const auto index = static_cast<std::size_t>(descriptor); index < descriptor_cache.size()) {
+    descriptor_cache[index].store(kUnclassified);
+  }
+}
+
+void UdpSocket::set_readiness(Readiness readiness) const {
+  if (readiness != Readiness::unknown || state_->readiness >> 8U == inode_) {
+    state_->readiness.store(std::uint64_t{inode_} << 8U | static_cast<std::uint8_t>(readiness),
+                            std::memory_order_relaxed);
+  }
+}
+
+Readiness UdpSocket::get_readiness() const {
+  const std::uint64_t value = state_->readiness.load(std::memory_order_relaxed);
+  const auto readiness = value >> 8U == inode_ ? static_cast<Readiness>(value) : Readiness::unknown;
+  return readiness == Readiness::unknown && state_->epoll_inode == inode_ ? Readiness::reported
+                                                                          : readiness;
+}
+
+void UdpSocket::set_in_epoll(bool is_in_epoll) const {
+  if (is_in_epoll || state_->epoll_inode == inode_) {
+    state_->epoll_inode = is_in_epoll ? inode_ : 0;
+  }
+}
+
+QueueLock::QueueLock(const UdpSocket& socket) {
+  if (holds_queue_lock.load(std::memory_order_relaxed)) {
+    return;
+  }
+  holds_queue_lock.store(true, std::memory_order_relaxed);
+  is_locked_ = &socket.get_state().is_locked;
+  for (int attempt_count = 0;
+       attempt_count < kMaxSpinCount + kMaxSleepCount &&
+       (is_locked_->load(std::memory_order_relaxed) || is_locked_->exchange(true));
+       ++attempt_count) {
+    if (attempt_count >= kMaxSpinCount) {
+      call_kernel(SYS_nanosleep, &kLockRetryInterval, nullptr);
+    }
+  }
+}
+
+QueueLock::~QueueLock() {
+  if (is_locked_ != nullptr) {
+    is_locked_->store(false, std::memory_order_release);
+    holds_queue_lock.store(false, std::memory_order_relaxed);
+  }
+}
+
+}  // namespace mpdgram::preload
