@@ -27,19 +27,7 @@ a lead of a second into 17 minutes.
 
 ## No rule covers every wrong clock
 
-An epoch can still decrease if a clock was ahead. Let a robot start without its disk, at a gateway that has never seen it, while its earlier
-gateways are down. It must connect, or it could not fail over. Gateways share no state, so its epoch is a function `f(r, g)` of only the two clocks.
-(With random choices, read medians.) Take any `D > 2`, and three histories, each with two such starts:
-
-1. All clocks are right, and the starts are at `T + 1` and `T + 2`. So `f(T + 1, T + 1) < f(T + 2, T + 2)`.
-2. A start at `T + 2` with right clocks precedes one at `T + D` whose gateway is `D` behind. So `f(T + 2, T + 2) < f(T + D, T)`.
-3. A start at `T` whose robot is `D` ahead precedes one at `T + 1` with right clocks. So `f(T + D, T) < f(T + 1, T + 1)`.
-
-These contradict each other, and the same holds with the roles exchanged. So a rule that survives either clock being behind cannot survive
-one being ahead. We chose behind, which is what a dead battery causes.
-
-The proof needs the earlier gateways to be unreachable. One other case remains: the first gateway was down at the start whose clock was ahead, and the robot
-has not used it since. A robot without a disk could ask all gateways before its first connection. That was not built: it would delay such a start by a timeout whenever one gateway is down, and still guarantee nothing.
+An epoch can still decrease if a clock was ahead, which [no protocol can prevent](../epoch-order-without-coordinator.md).
 
 ## Test
 

@@ -5,7 +5,6 @@
 
 #include "core/robot/handshake_attempt.h"
 #include "endpoint/test_fleet.h"
-#include "known_issues/expected_failure.h"
 
 namespace mpdgram::endpoint {
 namespace {
@@ -186,12 +185,31 @@ TEST(ClockEpochTest, FirstGatewayRaisesEpochAboveThoseOfLaterMovesAfterClockWasA
   EXPECT_GT(robot.find_events<Connected>().back().epoch, previous_epoch);
 }
 
-TEST(ClockEpochTest, EpochIncreasesAtAnotherGatewayAfterClockWasAheadAndDiskIsLost) {
-  const std::vector<Epoch> epochs = connect_to_two_gateways({10 * kClockEpoch, kClockEpoch + 5000});
-  ASSERT_EQ(epochs.size(), 2U);
-  expect_known_issue("An epoch can decrease if a clock was ahead and a robot loses its disk",
-                     epochs[1] > epochs[0],
-                     fmt::format("epoch {} follows {}", epochs[1], epochs[0]));
+// No protocol can avoid the lower epoch: see journal/epoch-order-without-coordinator.md.
+TEST(ClockEpochTest, LowerEpochAfterClockWasAheadIsRaisedAtEarlierGateway) {
+  TestFleet fleet{{.gateway_count = 2}};
+  std::array histories{MemoryEpochHistory{fleet, kClockEpoch},
+                       MemoryEpochHistory{fleet, kClockEpoch}};
+  fleet.gateways[0].config.epoch_history = &histories.front();
+  fleet.gateways[1].config.epoch_history = &histories.back();
+  TestRobot& robot = fleet.robots[0];
+  robot.config.first_epoch = 10 * kClockEpoch;
+  fleet.start_all();
+  const std::size_t first_index = robot.get_gateway_index();
+  fleet.gateways[first_index].core.reset();
+  robot.config.first_epoch = histories.front().read_clock_epoch();
+  fleet.start_robot(0);
+  fleet.run_for(3s);
+  fleet.start_gateway(first_index);
+  fleet.gateways[1 - first_index].core.reset();
+  fleet.run_for(3s);
+
+  const auto connections = robot.find_events<Connected>();
+  ASSERT_EQ(connections.size(), 3U);
+  EXPECT_NE(connections[1].peer, connections[0].peer);
+  EXPECT_LT(connections[1].epoch, connections[0].epoch);
+  EXPECT_EQ(connections[2].peer, connections[0].peer);
+  EXPECT_GT(connections[2].epoch, connections[0].epoch);
 }
 
 }  // namespace
