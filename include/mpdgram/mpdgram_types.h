@@ -444,6 +444,7 @@ typedef struct mpdgram_connection_statistics {
   bool uses_previous_key;
   const char* peer_version;  ///< The peer's release of mpdgram, such as "0.2.0".
   bool has_conflicting_gateway_list;
+  bool has_duplicate_peer;
 } mpdgram_connection_statistics;
 
 typedef struct mpdgram_statistics {

@@ -110,6 +110,8 @@ struct ConnectionStatistics {
   /// On a gateway: the robot's list has the version of this gateway's, but other content.
   bool has_conflicting_gateway_list = false;
   std::string peer_version;  ///< The peer's release of mpdgram, such as "0.2.0".
+  /// Within the last 10 s, a second running process has used the peer's key.
+  bool has_duplicate_peer = false;
 };
 
 struct Statistics {

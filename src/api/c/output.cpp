@@ -158,6 +158,7 @@ const mpdgram_connection_statistics* convert_connection(Arena& arena,
       .uses_previous_key = connection.uses_previous_key,
       .peer_version = store_string(arena, connection.peer_version),
       .has_conflicting_gateway_list = connection.has_conflicting_gateway_list,
+      .has_duplicate_peer = connection.has_duplicate_peer,
   };
   return store_struct(arena, output);
 }

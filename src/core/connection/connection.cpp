@@ -127,6 +127,12 @@ std::optional<SocketAddress> Connection::find_responsive_address(TimePoint now,
   return path_manager_ ? path_manager_->find_responsive_address(now, path_id) : std::nullopt;
 }
 
+bool Connection::has_answered_from(std::uint16_t subflow_id, const SocketAddress& address) const {
+  const Path* path = state_.paths.find_path(subflow_id);
+  return path != nullptr && path->machine.get_state() != subflow::State::request &&
+         path->routes.get_route().remote == address;
+}
+
 void Connection::set_path(TimePoint now, const PathDescription& description) {
   if (check_reachability(now) && path_manager_) {
     path_manager_->set_path(now, description);

@@ -156,6 +156,9 @@ class Connection {
   /// directions.
   [[nodiscard]] std::optional<SocketAddress> find_responsive_address(TimePoint now,
                                                                      PathId path_id) const;
+  /// Returns true if the gateway has answered the handshake of `subflow_id` at `address`.
+  [[nodiscard]] bool has_answered_from(std::uint16_t subflow_id,
+                                       const SocketAddress& address) const;
   [[nodiscard]] bool has_throttled_path() const {
     return path_manager_ && path_manager_->has_throttled_path();
   }

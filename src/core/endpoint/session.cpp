@@ -44,6 +44,7 @@ Session::Session(TimePoint now, const SessionSetup& setup, SessionContext& conte
                       kConnectRoundTripCount * (now - setup.first_subflow.send_time)),
       connection_(now, setup.config, setup.secret, setup.first_subflow, context.endpoint, random),
       reset_token_(setup.reset_token),
+      peer_instance_(setup.peer_instance),
       opened_record_{id_, epoch_, setup.robot_key, setup.gateway_key, setup.peer_name} {}
 
 bool Session::is_activated_by_peer() const {
@@ -109,6 +110,7 @@ void Session::update_state(TimePoint now) {
     write_last_records(now);
     return;
   }
+  duplicates_.update_state(now);
   const bool is_connecting = state_ == SessionState::connecting || !connection_.is_established();
   if (is_connecting && now >= state_deadline_ && !connection_.get_reset_reason()) {
     connection_.abort(now, ResetReason::timeout);
@@ -190,7 +192,7 @@ TimePoint Session::get_next_timeout() const {
                         report_probe_time_});
   }
   if (!connection_.get_reset_reason() && state_ != SessionState::finished) {
-    timeout = std::min({timeout, writable_deadline_, flush_report_deadline_});
+    timeout = std::min({timeout, writable_deadline_, flush_report_deadline_, duplicates_.get_next_timeout()});
   }
   if (state_ == SessionState::connected) {
     timeout = std::min(timeout, writable_deadline_ != kNever ? downlink_hold_end_ : kNever);
@@ -300,6 +302,7 @@ void Session::count_refusals(RefusalReason reason, std::uint64_t count) {
 ConnectionStatistics Session::get_statistics(TimePoint now) const {
   ConnectionStatistics statistics = connection_.get_statistics(now);
   statistics.uses_previous_key = uses_previous_key_;
+  statistics.has_duplicate_peer = duplicates_.has_duplicate(now);
   statistics.peer_version = format_version(peer_version_);
   statistics.is_reachable = is_reachable_;
   add_counters(statistics.datagrams, refusals_);

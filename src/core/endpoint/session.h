@@ -10,6 +10,7 @@
 #include "core/connection/connection.h"
 #include "core/crypto/connection_secret.h"
 #include "core/endpoint/departure_gate.h"
+#include "core/endpoint/duplicate_detector.h"
 #include "core/endpoint/log_batcher.h"
 #include "core/endpoint/phase_announcer.h"
 #include "core/endpoint/read_tracker.h"
@@ -45,6 +46,8 @@ struct SessionSetup {
   bool uses_previous_key = false;
   /// On a gateway: whether the peer is an operator station, which connects to every gateway.
   bool is_operator = false;
+  /// On a gateway: see handshake::RequestPayload::instance.
+  std::uint64_t peer_instance = 0;
 };
 
 enum class SessionState : std::uint8_t {
@@ -109,6 +112,9 @@ class Session {
   /// Returns when the peer's next answer should arrive on some path, or kNever.
   [[nodiscard]] TimePoint get_answer_due_time() const;
   [[nodiscard]] bool is_stateless_reset(const wire::PacketView& view) const;
+
+  [[nodiscard]] std::uint64_t get_peer_instance() const { return peer_instance_; }
+  [[nodiscard]] DuplicateDetector& get_duplicate_detector() { return duplicates_; }
 
   [[nodiscard]] ServiceMeter& get_service_meter() { return service_meter_; }
   [[nodiscard]] const ServiceMeter& get_service_meter() const { return service_meter_; }
@@ -245,8 +251,10 @@ class Session {
   PhaseAnnouncer downlink_phase_{connection_};
   ServiceMeter service_meter_;
   DepartureGate departure_gate_{connection_};
+  DuplicateDetector duplicates_{connection_};
   connection::Connection connection_;
   std::optional<crypto::Tag> reset_token_;
+  std::uint64_t peer_instance_;
   DatagramCounters refusals_;
   std::optional<ChannelSet> read_channels_;
   ChannelSet application_channels_;

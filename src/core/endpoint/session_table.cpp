@@ -133,7 +133,8 @@ const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& 
     return &entry.session;
   }
   if (entry.session.is_stateless_reset(view)) {
-    connection.abort(now, ResetReason::peer_restarted);
+    entry.session.get_duplicate_detector().handle_reset(
+        now, connection.has_answered_from(view.header.destination_port, packet.route.remote));
   } else if (!connection.handle_packet(now, packet, view)) {
     // Forged and replayed packets are not charged, or anybody could use up a peer's rate.
     if (is_excess) {

@@ -112,7 +112,8 @@ HandshakeAttempt::Reply HandshakeAttempt::handle_response(const Request& request
   if (features.handle_options(wire::PacketType::response, view.options)) {
     return RejectionHint{RejectionReason::unsupported_version};
   }
-  if (!response_) {
+  if (!response_ || content->message != response_message_) {
+    response_message_ = content->message;
     response_ = handshake::open_response(noise_, content->message);
   }
   if (!response_) {

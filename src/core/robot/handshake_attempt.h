@@ -87,8 +87,10 @@ class HandshakeAttempt {
   unsigned round_count_ = 0;
   /// A cookie is bound to the source address, which depends on the path and the destination.
   std::map<std::pair<PathId, SocketAddress>, handshake::Cookie> cookies_;
-  /// Repeated Responses have the same Noise message, which is decrypted once.
+  /// Repeated Responses have the same Noise message, which is decrypted once. Two processes with the
+  /// gateway's key send different ones.
   std::optional<handshake::OpenedResponse> response_;
+  decltype(handshake::ResponseContent::message) response_message_{};
 };
 
 }  // namespace mpdgram::robot

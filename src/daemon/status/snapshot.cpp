@@ -42,6 +42,15 @@ SnapshotHistory::SnapshotHistory(Snapshot first)
 
 void SnapshotHistory::add_snapshot(Snapshot snapshot) {
   track_removed_paths(*window_.latest, snapshot);
+  for (const PeerSnapshot& peer : snapshot.peers) {
+    const auto is_reported = [&](const PeerSnapshot& previous) {
+      return previous.connection.has_duplicate_peer && previous.name == peer.name;
+    };
+    if (peer.connection.has_duplicate_peer &&
+        std::ranges::none_of(window_.latest->peers, is_reported)) {
+      log_message(LogLevel::error, "{}: {}", peer.name, kDuplicatePeerText);
+    }
+  }
   if (snapshot.totals.clock_steps > window_.latest->totals.clock_steps) {
     log_message(LogLevel::warning, "{}", kClockStepText);
   }

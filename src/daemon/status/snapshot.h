@@ -18,6 +18,8 @@
 
 namespace mpdgram::daemon {
 
+inline constexpr std::string_view kDuplicatePeerText =
+    "a second running process uses this peer's key; give each process its own key";
 inline constexpr std::string_view kClockStepText =
     "this host's clock or a peer's has omitted some time, as that of a paused virtual machine "
     "does; "

@@ -143,6 +143,9 @@ void diagnose_peer(TimePoint now, TimePoint window_start_time, DaemonRole role, 
     peer.health = Health::down;
   }
   std::ranges::copy(snapshot.takeover.causes, std::back_inserter(peer.causes));
+  if (snapshot.connection.has_duplicate_peer) {
+    peer.causes.emplace_back(kDuplicatePeerText);
+  }
   diagnose_paths(snapshot.connection.paths, peer.causes);
   for (const std::string& name : snapshot.removed_paths) {
     peer.causes.push_back(

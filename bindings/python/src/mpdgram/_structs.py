@@ -299,6 +299,7 @@ class mpdgram_connection_statistics(ctypes.Structure):
         ("uses_previous_key", ctypes.c_bool),
         ("peer_version", ctypes.c_char_p),
         ("has_conflicting_gateway_list", ctypes.c_bool),
+        ("has_duplicate_peer", ctypes.c_bool),
     ]
 
 

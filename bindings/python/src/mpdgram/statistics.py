@@ -73,6 +73,7 @@ class ConnectionStatistics:
     uses_previous_key: bool
     peer_version: str
     has_conflicting_gateway_list: bool
+    has_duplicate_peer: bool
 
 
 @dataclass(frozen=True)

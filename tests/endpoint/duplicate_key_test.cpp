@@ -1,0 +1,97 @@
+// A second running process with the key of a gateway or of a robot.
+
+#include <gmock/gmock.h>
+
+#include "endpoint/test_fleet.h"
+
+namespace mpdgram::endpoint {
+namespace {
+
+[[nodiscard]] bool has_duplicate_peer(const TestFleet& fleet, const TestNode& node) {
+  return std::ranges::any_of(node.core->get_statistics(fleet.get_time()).connections,
+                             &ConnectionStatistics::has_duplicate_peer);
+}
+
+/// The robot knows one gateway. The second process has that one's key, at another address.
+class GatewayReplicaTest : public testing::Test {
+ protected:
+  GatewayReplicaTest() {
+    fleet.gateways[1].config = fleet.gateways[0].config;
+    robot.config.gateways.resize(1);
+    for (robot::LocalPath& path : robot.paths) {
+      path.gateway_addresses = {{get_gateway_address(0)}};
+    }
+    fleet.start_all();
+    fleet.start_traffic(5ms);
+    fleet.run_for(1s);
+  }
+
+  /// Takes a link down, and up again with `addresses` for the gateway.
+  void reconnect_path(std::size_t index, const std::vector<SocketAddress>& addresses) {
+    robot.get_core().remove_path(fleet.get_time(), static_cast<PathId>(index));
+    robot.paths[index].gateway_addresses = {addresses};
+    robot.get_core().set_path(fleet.get_time(), static_cast<PathId>(index), robot.paths[index]);
+    fleet.flush_node(robot);
+  }
+
+  void expect_undisturbed_connection() {
+    const std::size_t delivery_count = fleet.gateways[0].deliveries.size();
+    fleet.run_for(5s);
+    EXPECT_THAT(robot.get_reset_reasons(), testing::IsEmpty());
+    EXPECT_GE(fleet.gateways[0].deliveries.size() - delivery_count, 980U);
+    EXPECT_TRUE(has_duplicate_peer(fleet, robot));
+  }
+
+  TestFleet fleet{{.gateway_count = 2}};
+  TestRobot& robot = fleet.robots[0];
+};
+
+TEST_F(GatewayReplicaTest, ResetOfJoinEndsNoWorkingConnection) {
+  reconnect_path(1, {get_gateway_address(1), get_gateway_address(0)});
+  expect_undisturbed_connection();
+  EXPECT_EQ(robot.find_events<PathTable>().back().value.subflows.size(), 2U);
+  fleet.run_for(10s);
+  EXPECT_FALSE(has_duplicate_peer(fleet, robot));
+}
+
+TEST_F(GatewayReplicaTest, OnlyPathJoinsAtSecondAddress) {
+  robot.get_core().remove_path(fleet.get_time(), PathId{1});
+  reconnect_path(0, {get_gateway_address(1), get_gateway_address(0)});
+  fleet.run_for(300ms);
+  expect_undisturbed_connection();
+}
+
+TEST_F(GatewayReplicaTest, LoadBalancerSendsOnePathToReplica) {
+  fleet.filter = [](TestPacket& packet) {
+    if (packet.get_path_index() == 1) {
+      (packet.is_uplink() ? packet.destination : packet.source) =
+          get_gateway_address(packet.is_uplink() ? 1 : 0);
+    }
+    return true;
+  };
+  robot.get_core().remove_path(fleet.get_time(), PathId{1});
+  fleet.flush_node(robot);
+  fleet.run_for(500ms);
+  reconnect_path(1, {get_gateway_address(0)});
+  expect_undisturbed_connection();
+}
+
+TEST_F(GatewayReplicaTest, ReplicaTakesOverFromCrashedProcess) {
+  fleet.gateways[0].core.reset();
+  reconnect_path(1, {get_gateway_address(1)});
+  fleet.run_for(1s);
+  EXPECT_THAT(robot.get_reset_reasons(), testing::ElementsAre(ResetReason::peer_restarted));
+  EXPECT_FALSE(fleet.gateways[1].deliveries.empty());
+  EXPECT_FALSE(has_duplicate_peer(fleet, robot));
+}
+
+TEST_F(GatewayReplicaTest, RestartIsNoticedWhileReplicaRuns) {
+  reconnect_path(1, {get_gateway_address(1), get_gateway_address(0)});
+  fleet.run_for(1s);
+  fleet.start_gateway(0);
+  fleet.run_for(350ms);
+  EXPECT_THAT(robot.get_reset_reasons(), testing::ElementsAre(ResetReason::peer_restarted));
+}
+
+}  // namespace
+}  // namespace mpdgram::endpoint
