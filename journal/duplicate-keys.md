@@ -25,11 +25,13 @@ A load balancer that moves an open subflow to a replica still costs one reset. T
 | A successor names its predecessor, from the state directory | A copied disk names it too, and a lost disk cannot |
 | The working connection wins | Chosen |
 
-A predecessor that has been silent for 1 s is replaced at once, which covers the packaged unit's `RestartSec=1`. Otherwise the gateway probes it, and answers the Request with a cookie, which keeps the
-new process from trying the next gateway. A repeated Request is accepted after the slowest path's round trip and 50 ms of silence. A process that was proved to be a duplicate needs the full second,
-so that its retries cannot hit a short outage.
+A predecessor that has been silent for 1 s is replaced at once, which covers the packaged unit's `RestartSec=1`. Otherwise the gateway probes it, and tells the new process when to repeat its Request: after
+the slowest path's round trip and 50 ms of silence. A process that was proved to be a duplicate needs a second of unanswered probes, so that its retries cannot hit a short outage or stall.
 
-Gateways share nothing, so a rejected robot connects to another gateway. A [takeover](robot-identity.md) still tells the two apart. An operator's connections share one instance, because
+On paths of 30 and 70 ms, an instant restart connects after 0.2 s instead of 0.06 s. A first version answered with a cookie and left the timing to the Request's retransmissions, which took 0.3 s.
+It also protected standby connections. A copy of a driven robot then connected nowhere, and no operator learned of it.
+
+Gateways share nothing, so a rejected robot connects to another gateway. A [takeover](robot-identity.md) still tells the two apart. A gateway that has rejected one says so in each lease status, because the connected one may be the copy. An operator's connections share one instance, because
 two of them reach the same gateway while its key and address change.
 
-All options but the chosen ones were rejected on paper. The tests are `GatewayReplicaTest` and `DuplicateRobotTest`.
+The tables' other options were rejected on paper. The tests are `GatewayReplicaTest` and `DuplicateRobotTest`.

@@ -38,7 +38,13 @@ struct Reset {
   friend bool operator==(const Reset&, const Reset&) = default;
 };
 
-enum class RejectionReason : std::uint8_t { unauthorized, full, draining, unsupported_version };
+enum class RejectionReason : std::uint8_t {
+  unauthorized,
+  full,
+  draining,
+  unsupported_version,
+  duplicate_key,  ///< Another running process with this key is connected to the gateway.
+};
 
 /// A gateway rejected the robot's handshake. The robot tries the other gateways, and retries later.
 struct Rejected {

@@ -155,7 +155,8 @@ api::InternalRobot& SimulatedWorker::open_client(const WorkerEnvironment& enviro
       .first_epoch = environment.first_epoch,
       .policy = policy,
       .membership = environment.membership,
-      .is_in_scope = [](const GatewayAddress& /*gateway*/) { return false; }};
+      .is_in_scope = [](const GatewayAddress& /*gateway*/) { return false; },
+      .instance = id_.incarnation};
   // The core has every gateway from the start, so that a PeerId is the gateway's index. It uses
   // only those that the membership knows.
   for (std::uint32_t gateway = gateways.begin; gateway < gateways.end; ++gateway) {

@@ -231,6 +231,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
       flush();
     }
   }
+  [[nodiscard]] bool has_duplicate(PeerId robot) const override {
+    return get_core().has_duplicate(get_time(), robot);
+  }
   [[nodiscard]] bool has_left(PeerId robot) const override { return get_core().has_left(robot); }
   std::set<PeerId> take_waiting_robots() override { return get_core().take_waiting_robots(); }
   [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {

@@ -85,6 +85,8 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   [[nodiscard]] virtual Result<void> publish_gateway_list(const membership::SignedList& list) = 0;
   /// Returns true if `robot` has a standby connection here, and its own gateway is silent.
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
+  /// Returns ConnectionStatistics::has_duplicate_peer of the current connection of `robot`.
+  [[nodiscard]] virtual bool has_duplicate(PeerId robot) const = 0;
   /// Returns false once `robot` has stated that it receives on no previous connection.
   [[nodiscard]] virtual bool may_have_previous_downlink(PeerId robot) const = 0;
   /// Returns true once the last datagram of a robot that has moved away was taken or given up.

@@ -137,13 +137,16 @@ bool has_aes_instructions() {
 robot::RobotCoreConfig make_core_config(const RobotConfig& config,
                                         const log::EpochStore& epoch_store,
                                         const MembershipOptions& membership) {
-  robot::RobotCoreConfig core_config{.private_key = config.private_key,
-                                     .first_epoch = epoch_store.get_first_epoch(),
-                                     .accepts_clock_epoch = epoch_store.accepts_clock_epoch(),
-                                     .policy = config.policy,
-                                     .has_aes_instructions = has_aes_instructions(),
-                                     .membership = membership.store->get_membership(),
-                                     .is_in_scope = membership.is_in_scope};
+  robot::RobotCoreConfig core_config{
+      .private_key = config.private_key,
+      .first_epoch = epoch_store.get_first_epoch(),
+      .accepts_clock_epoch = epoch_store.accepts_clock_epoch(),
+      .policy = config.policy,
+      .has_aes_instructions = has_aes_instructions(),
+      .membership = membership.store->get_membership(),
+      .is_in_scope = membership.is_in_scope,
+      .instance = membership.run ? static_cast<std::uint64_t>(membership.run->get_id())
+                                 : log::generate_identifier()};
   for (const GatewayAddress& gateway : config.gateways) {
     core_config.gateways.push_back({gateway.address, gateway.public_key});
   }

@@ -26,7 +26,8 @@ constexpr Names<kRefusalReasonCount> kRefusalReasonNames{
 constexpr Names<kResetReasonCount> kResetReasonNames{
     "closed",     "closed_by_peer", "timeout", "gateway_failed", "peer_restarted",
     "superseded", "drained",        "revoked", "protocol_error", "daemon_lost"};
-constexpr Names<4> kRejectionReasonNames{"unauthorized", "full", "draining", "unsupported_version"};
+constexpr Names<5> kRejectionReasonNames{"unauthorized", "full", "draining", "unsupported_version",
+                                         "duplicate_key"};
 constexpr Names<3> kOutcomeNames{"delivered", "refused", "unknown"};
 constexpr Names<3> kProfileNames{"resilient", "low-latency", "economy"};
 constexpr Names<3> kSchedulerKindNames{"deadline", "lowest-rtt", "round-robin"};

@@ -31,11 +31,12 @@ class Takeover:
         operator.console, operator.command_address = console, address
         return operator
 
-    def start_other_robot(self, key, gateways):
+    def start_other_robot(self, key, gateways, is_connection_expected=True):
         """Starts a robot whose `application` sends to `uplink_address` and receives commands."""
         application, address = self.fleet.open_application(), self.fleet.allocate_address()
         channel = f"--channel=id=1,listen={address},forward={application.address}"
-        robot = self.fleet.start_robot(key, gateways, channel)
+        robot = self.fleet.start_robot(key, gateways, channel,
+                                       is_connection_expected=is_connection_expected)
         robot.application, robot.uplink_address = application, address
         return robot
 

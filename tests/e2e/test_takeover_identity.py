@@ -11,10 +11,12 @@ from daemons import Fleet, wait_until
 from takeover import Takeover, has_cause, send_command, send_until
 
 DUPLICATE_CAUSE = "two running robots use"
+SECOND_PROCESS_CAUSE = "a second running process uses"
 
 
-def start_clone(takeover, gateway):
-    return takeover.start_other_robot(takeover.link.robot.key._replace(name="clone"), [gateway])
+def start_clone(takeover, gateway, is_connection_expected=True):
+    return takeover.start_other_robot(takeover.link.robot.key._replace(name="clone"), [gateway],
+                                      is_connection_expected)
 
 
 def find_other_gateway(link):
@@ -35,9 +37,8 @@ def check_isolation_until(is_done, description, link, operator, other_robot):
     assert "acquired the lease" not in other_robot.read_log()
 
 
-@pytest.mark.parametrize("gateway_count", [1, 2])
-def test_clone_gets_no_command_and_is_reported_everywhere(fleet, gateway_count):
-    takeover = Takeover(fleet, gateway_count)
+def test_clone_gets_no_command_and_is_reported_everywhere(fleet):
+    takeover = Takeover(fleet, 2)
     link, alice = takeover.link, takeover.start_operator("alice")
     send_command(alice, link, b"before")
 
@@ -50,6 +51,23 @@ def test_clone_gets_no_command_and_is_reported_everywhere(fleet, gateway_count):
         "every daemon logs the duplicate", link, alice, clone,
     )
     assert all(has_cause(daemon, DUPLICATE_CAUSE) for daemon in daemons)
+
+
+def test_rejected_clone_gets_no_command_and_is_reported_everywhere(fleet: Fleet) -> None:
+    takeover = Takeover(fleet, 1)
+    link, alice = takeover.link, takeover.start_operator("alice")
+    send_command(alice, link, b"before")
+
+    clone = start_clone(takeover, link.gateway, is_connection_expected=False)
+
+    def is_reported() -> bool:
+        if ": connected" in clone.read_log():  # The robot has stalled, and seemed to have crashed.
+            return "duplicate_key" in link.robot.read_log()
+        return (b"drive" in link.client.history and has_cause(clone, "duplicate_key")
+                and all(DUPLICATE_CAUSE in daemon.read_log() and has_cause(daemon, DUPLICATE_CAUSE)
+                        for daemon in [alice, link.robot, link.gateway]))
+
+    check_isolation_until(is_reported, "every daemon reports the duplicate", link, alice, clone)
 
 
 def test_no_takeover_starts_before_distant_gateway_has_answered(fleet):
@@ -67,11 +85,26 @@ def test_no_takeover_starts_before_distant_gateway_has_answered(fleet):
     assert "acquired the lease" not in takeover.link.robot.read_log() + clone.read_log()
 
 
-def test_robots_that_displace_each_other_are_reported_without_operator(fleet):
+def test_clone_at_the_same_gateway_is_reported_without_operator(fleet):
     takeover = Takeover(fleet, 1)
-    clone = start_clone(takeover, takeover.link.gateway)
-    for daemon in [takeover.link.robot, clone, takeover.link.gateway]:
-        daemon.wait_for_log(DUPLICATE_CAUSE)
+    link = takeover.link
+    clone = start_clone(takeover, link.gateway, is_connection_expected=False)
+    # After a stall of the host, either robot may have the connection.
+    wait_until(lambda: any("duplicate_key" in robot.read_log() for robot in [link.robot, clone]),
+               "a robot is rejected")
+    link.gateway.wait_for_log(SECOND_PROCESS_CAUSE)
+    wait_until(lambda: has_cause(link.gateway, SECOND_PROCESS_CAUSE), "the status has the cause")
+
+
+def test_second_operator_process_with_the_same_key_is_told_the_cause(fleet: Fleet) -> None:
+    takeover = Takeover(fleet, 1)
+    first = takeover.start_operator("alice")
+    send_command(first, takeover.link, b"before")
+    takeover.keys["copy"] = takeover.keys["alice"]._replace(name="copy")
+    second = takeover.start_operator("copy")
+    wait_until(lambda: any("another running process uses this" in operator.read_log()
+                           for operator in [first, second]), "an operator is rejected")
+    takeover.link.gateway.wait_for_log(SECOND_PROCESS_CAUSE)
 
 
 def test_clone_does_not_inherit_takeover_of_crashed_robot(fleet):

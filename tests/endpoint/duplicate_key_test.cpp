@@ -93,5 +93,106 @@ TEST_F(GatewayReplicaTest, RestartIsNoticedWhileReplicaRuns) {
   EXPECT_THAT(robot.get_reset_reasons(), testing::ElementsAre(ResetReason::peer_restarted));
 }
 
+/// Both robots have the first one's key. The parameter is whether the first one sends.
+class DuplicateRobotTest : public testing::TestWithParam<bool> {
+ protected:
+  DuplicateRobotTest() {
+    second.config = first.config;
+    fleet.start_gateway(0);
+    fleet.start_robot(0);
+    if (GetParam()) {
+      fleet.start_traffic(5ms);
+    }
+    fleet.run_for(3s);
+  }
+
+  /// Returns how long the first robot takes to connect after a restart.
+  Duration measure_restart_time() {
+    const TimePoint start_time = fleet.get_time();
+    first.config.first_epoch += 1000;
+    fleet.start_robot(0);
+    fleet.run_for(3s);
+    const auto connections = first.find_events<Connected>();
+    return connections.back().time > start_time ? connections.back().time - start_time : 1h;
+  }
+
+  TestFleet fleet{{.robot_count = 2}};
+  TestRobot& first = fleet.robots[0];
+  TestRobot& second = fleet.robots[1];
+  TestGateway& gateway = fleet.gateways[0];
+};
+
+INSTANTIATE_TEST_SUITE_P(Traffic, DuplicateRobotTest, testing::Bool());
+
+TEST_P(DuplicateRobotTest, SecondProcessIsRejectedDespiteLossAndOutages) {
+  fleet.start_robot(1);
+  fleet.run_for(1s);
+  fleet.options.loss_ratio = 0.05;
+  for (int round = 0; round < 30; ++round) {
+    first.is_paused = true;
+    fleet.run_for(500ms);
+    fleet.resume_node(first);
+    fleet.run_for(1500ms);
+  }
+  EXPECT_THAT(gateway.get_reset_reasons(), testing::IsEmpty());
+  EXPECT_THAT(second.find_events<Connected>(), testing::IsEmpty());
+  EXPECT_EQ(second.find_events<Rejected>().at(0).value.reason, RejectionReason::duplicate_key);
+  EXPECT_TRUE(has_duplicate_peer(fleet, gateway));
+}
+
+TEST_P(DuplicateRobotTest, SecondProcessConnectsOnceFirstHasCrashed) {
+  fleet.start_robot(1);
+  fleet.run_for(1s);
+  first.core.reset();
+  fleet.run_for(4500ms);
+  EXPECT_EQ(second.find_events<Connected>().size(), 1U);
+}
+
+TEST_P(DuplicateRobotTest, StallOfGatewayDisplacesNobody) {
+  second.config.first_epoch = 1000;
+  fleet.start_robot(1);
+  fleet.run_for(20ms);
+  gateway.is_paused = true;
+  fleet.run_for(600ms);
+  gateway.socket_delay = 570ms;
+  fleet.resume_node(gateway);
+  gateway.socket_delay = {};
+  fleet.run_for(3s);
+  EXPECT_THAT(gateway.get_reset_reasons(), testing::IsEmpty());
+}
+
+TEST_P(DuplicateRobotTest, StallOfBothProcessesDisplacesNobody) {
+  fleet.start_robot(1);
+  fleet.run_for(1s);
+  first.is_paused = second.is_paused = true;
+  fleet.run_for(2s);
+  fleet.resume_node(second);
+  fleet.run_for(300ms);
+  fleet.resume_node(first);
+  fleet.run_for(3s);
+  EXPECT_THAT(gateway.get_reset_reasons(), testing::IsEmpty());
+}
+
+TEST_P(DuplicateRobotTest, SimultaneousStartsEndWithOneConnection) {
+  first.config.first_epoch = second.config.first_epoch = 1000;
+  fleet.start_gateway(0);
+  fleet.start_robot(0);
+  fleet.start_robot(1);
+  fleet.run_for(30s);
+  EXPECT_LE(gateway.get_reset_reasons().size(), 1U);
+  EXPECT_TRUE(has_duplicate_peer(fleet, gateway));
+}
+
+TEST_P(DuplicateRobotTest, RestartTakesOverQuickly) {
+  const Duration immediate_time = measure_restart_time();
+  first.core.reset();
+  fleet.run_for(1100ms);
+  const Duration delayed_time = measure_restart_time();
+  EXPECT_LE(delayed_time, 70ms);  // Two round trips.
+  EXPECT_LE(immediate_time, 250ms);
+  EXPECT_THAT(first.find_events<Rejected>(), testing::IsEmpty());
+  EXPECT_FALSE(has_duplicate_peer(fleet, gateway));
+}
+
 }  // namespace
 }  // namespace mpdgram::endpoint

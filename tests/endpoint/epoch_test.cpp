@@ -83,7 +83,7 @@ TEST_F(EpochTest, ConnectionWithEpochThatCannotBeExceededDoesNotLockRobotOut) {
   ASSERT_EQ(get_connected_epoch(), handshake::kMaxEpoch);
   fleet.robots[0].config.first_epoch = 1000;
   fleet.start_robot(0);
-  fleet.run_for(100ms);
+  fleet.run_for(250ms);  // The gateway first probes the old connection.
   EXPECT_EQ(get_connected_epoch(), 1000U);
 }
 

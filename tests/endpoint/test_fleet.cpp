@@ -121,6 +121,7 @@ void TestFleet::start_all(Duration duration) {
 
 void TestFleet::start_robot(std::size_t index) {
   TestRobot& robot = robots[index];
+  robot.config.instance = ++process_count_;
   robot.core = robot::make_robot_core(now_, robot.config, random).value();
   for (std::size_t path_index = 0; path_index < robot.paths.size(); ++path_index) {
     robot.get_core().set_path(now_, static_cast<PathId>(path_index), robot.paths[path_index]);

@@ -162,6 +162,7 @@ class TestFleet {
   [[nodiscard]] bool is_robot(const TestNode& node) const;
 
   bool is_traffic_stopped_ = false;
+  std::uint64_t process_count_ = 0;
   TimePoint now_{1000s};
   std::multimap<TimePoint, std::function<void()>> actions_;
   /// Per receiver and robot: the epoch and sequence number of the latest delivery.

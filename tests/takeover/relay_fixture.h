@@ -55,6 +55,7 @@ class FakeGateway : public api::InternalGateway {
     return has_previous_downlink;
   }
   std::set<PeerId> take_waiting_robots() override { return {}; }
+  [[nodiscard]] bool has_duplicate(PeerId /*robot*/) const override { return false; }
   [[nodiscard]] bool has_left(PeerId robot) const override { return robot == departed_robot; }
   [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
     return robot == backlogged_robot;

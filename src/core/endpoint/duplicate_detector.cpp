@@ -14,6 +14,7 @@ constexpr Duration kResetAnswerTimeout = 250ms;
 constexpr Duration kRequestAnswerMargin = 50ms;
 /// A running robot sends several keepalives in this time, so a longer silence needs no probe.
 constexpr Duration kMaxKeepaliveSilence = 1s;
+constexpr std::size_t kMaxOtherProcessCount = 8;
 
 }  // namespace
 
@@ -48,24 +49,30 @@ TimePoint DuplicateDetector::get_next_timeout() const {
 
 DuplicateDetector::Verdict DuplicateDetector::handle_request(TimePoint now, TimePoint arrival_time,
                                                              std::uint64_t instance) {
-  const TimePoint answer_time = connection_.get_last_answer_time();
-  if (arrival_time >= answer_time + kMaxKeepaliveSilence) {
-    return Verdict::restart;
-  }
-  if (std::exchange(other_instance_, instance) != instance) {
-    request_time_ = now;
-  }
-  if (has_answered_since(request_time_)) {
-    duplicate_expiry_ = now + kDuplicateReportTime;
-    return Verdict::duplicate;
+  auto other = std::ranges::find(other_processes_, instance, &OtherProcess::instance);
+  if (other == other_processes_.end()) {
+    other_processes_.resize(std::min(other_processes_.size(), kMaxOtherProcessCount - 1));
+    other = other_processes_.insert(other_processes_.begin(), {instance, now});
   }
   // Unlike `now`, the arrival time does not count a stall of this gateway as the robot's silence.
-  if (arrival_time >= std::max(request_time_, answer_time) + connection_.get_rtt_range().max +
-                          kRequestAnswerMargin) {
-    return Verdict::restart;
+  const TimePoint answer_time = connection_.get_last_answer_time();
+  const bool is_silent = arrival_time >= answer_time + kMaxKeepaliveSilence;
+  if (has_answered_since(other->probe_time)) {
+    other->is_duplicate = true;
+    if (!is_silent) {
+      duplicate_expiry_ = now + kDuplicateReportTime;
+      return {.is_duplicate = true};
+    }
+    other->probe_time = now;  // A stall of both processes' host ends with such a Request.
+  }
+  const Duration timeout = connection_.get_rtt_range().max +
+                           (other->is_duplicate ? kMaxKeepaliveSilence : kRequestAnswerMargin);
+  const TimePoint deadline = std::max(other->probe_time, answer_time) + timeout;
+  if (arrival_time >= deadline || (is_silent && !other->is_duplicate)) {
+    return {};
   }
   connection_.get_transfer().request_probes(now);
-  return Verdict::undecided;
+  return {.remaining_time = deadline - arrival_time};
 }
 
 }  // namespace mpdgram::endpoint

@@ -11,7 +11,11 @@ namespace mpdgram::endpoint {
 /// acknowledgement of a later packet proves that both run, and silence implies a restart.
 class DuplicateDetector {
  public:
-  enum class Verdict : std::uint8_t { undecided, duplicate, restart };
+  /// If both members are 0, the peer has restarted.
+  struct Verdict {
+    bool is_duplicate = false;
+    Duration remaining_time{};  ///< Until the peer's silence decides.
+  };
 
   /// `connection` must outlive the detector.
   explicit DuplicateDetector(connection::Connection& connection) : connection_(connection) {}
@@ -30,16 +34,20 @@ class DuplicateDetector {
   [[nodiscard]] bool has_duplicate(TimePoint now) const { return now < duplicate_expiry_; }
 
  private:
+  struct OtherProcess {
+    std::uint64_t instance = 0;
+    TimePoint probe_time;       ///< Since when the peer is probed because of it.
+    bool is_duplicate = false;  ///< Whether it has ever been proved to run beside the peer.
+  };
+
   [[nodiscard]] bool has_answered_since(TimePoint time) const {
     return connection_.get_transfer().get_acknowledged_send_time() >= time;
   }
 
   connection::Connection& connection_;
   TimePoint duplicate_expiry_ = kDistantPast;
-  TimePoint reset_time_ = kNever;  ///< Of the first reset since the latest verdict.
-  /// The latest other instance, and when its first Request was handled.
-  std::optional<std::uint64_t> other_instance_;
-  TimePoint request_time_;
+  TimePoint reset_time_ = kNever;              ///< Of the first reset since the latest verdict.
+  std::vector<OtherProcess> other_processes_;  ///< The latest first.
 };
 
 }  // namespace mpdgram::endpoint

@@ -192,7 +192,8 @@ TimePoint Session::get_next_timeout() const {
                         report_probe_time_});
   }
   if (!connection_.get_reset_reason() && state_ != SessionState::finished) {
-    timeout = std::min({timeout, writable_deadline_, flush_report_deadline_, duplicates_.get_next_timeout()});
+    timeout = std::min(
+        {timeout, writable_deadline_, flush_report_deadline_, duplicates_.get_next_timeout()});
   }
   if (state_ == SessionState::connected) {
     timeout = std::min(timeout, writable_deadline_ != kNever ? downlink_hold_end_ : kNever);

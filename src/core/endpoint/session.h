@@ -115,6 +115,7 @@ class Session {
 
   [[nodiscard]] std::uint64_t get_peer_instance() const { return peer_instance_; }
   [[nodiscard]] DuplicateDetector& get_duplicate_detector() { return duplicates_; }
+  [[nodiscard]] const DuplicateDetector& get_duplicate_detector() const { return duplicates_; }
 
   [[nodiscard]] ServiceMeter& get_service_meter() { return service_meter_; }
   [[nodiscard]] const ServiceMeter& get_service_meter() const { return service_meter_; }

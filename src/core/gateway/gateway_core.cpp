@@ -102,6 +102,12 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
            standby->get_connection().get_move_intent() == wire::MoveIntent::activate;
   }
 
+  [[nodiscard]] bool has_duplicate(TimePoint now, PeerId robot) const override {
+    const endpoint::Session* session =
+        get_sessions().find_session(robots_[robot].destination.connection_id);
+    return session != nullptr && session->get_duplicate_detector().has_duplicate(now);
+  }
+
   [[nodiscard]] bool may_have_previous_downlink(PeerId robot) const override {
     const endpoint::Session* session =
         get_sessions().find_session(robots_[robot].destination.connection_id);

@@ -51,6 +51,7 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual SendRate get_send_rate(TimePoint now, PeerId robot) const = 0;
   /// Returns true if `robot` has a standby connection that it is about to activate.
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
+  [[nodiscard]] virtual bool has_duplicate(TimePoint now, PeerId robot) const = 0;
   /// Returns false once `robot` has stated that it receives on no previous connection.
   [[nodiscard]] virtual bool may_have_previous_downlink(PeerId robot) const = 0;
   /// api::InternalGateway documents these three.

@@ -266,6 +266,18 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
     return payload.epoch <= record.highest_epoch ? std::optional{DropReason::stale_epoch}
                                                  : std::nullopt;
   }
+  if (const auto rejection = check_instance(input, record, payload.instance)) {
+    send_rejection(*rejection);
+    return std::nullopt;
+  }
+  return limit_handshakes(input, request, *robot);
+}
+
+std::optional<DropReason> Listener::limit_handshakes(const Input& input,
+                                                     const AuthenticatedRequest& request,
+                                                     PeerId robot) {
+  const handshake::RequestPayload& payload = request.content.payload;
+  RobotRecord& record = robots_[robot];
   const Freshness freshness =
       payload.epoch > record.highest_requested_epoch ? Freshness::fresh : Freshness::overtaken;
   RateLimiter& limiter = record.handshake_limiters[static_cast<std::size_t>(freshness)];
@@ -276,13 +288,38 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
       return DropReason::rate_limited;
     }
     validated_host = load::get_host(input.packet.route.remote);
-    if (half_open_.count_handshakes(*robot, validated_host) >= kMaxHandshakesPerHost) {
+    if (half_open_.count_handshakes(robot, validated_host) >= kMaxHandshakesPerHost) {
       return DropReason::rate_limited;
     }
   }
   record.highest_requested_epoch = std::max(record.highest_requested_epoch, payload.epoch);
-  accept_request(input, request, *robot, validated_host);
+  accept_request(input, request, robot, validated_host);
   return std::nullopt;
+}
+
+/// A standby carries no datagram, so any process may replace it.
+std::optional<handshake::Rejection> Listener::check_instance(const Input& input,
+                                                             const RobotRecord& robot,
+                                                             std::uint64_t instance) {
+  const endpoint::Session* current = sessions_.find_session(robot.destination.connection_id);
+  if (current == nullptr || current->get_peer_instance() == instance) {
+    return std::nullopt;
+  }
+  endpoint::DuplicateDetector::Verdict verdict;
+  sessions_.modify_session(input.now, current->get_id(), [&](endpoint::Session& session) {
+    verdict = session.get_duplicate_detector().handle_request(input.now, input.packet.arrival_time,
+                                                              instance);
+  });
+  if (verdict.is_duplicate) {
+    return handshake::Rejection{handshake::RejectionCode::duplicate_key};
+  }
+  if (verdict.remaining_time == Duration{}) {
+    return std::nullopt;
+  }
+  const auto delay = std::chrono::ceil<std::chrono::milliseconds>(verdict.remaining_time);
+  return handshake::Rejection{.code = handshake::RejectionCode::retry,
+                              .retry_delay_ms = static_cast<std::uint16_t>(
+                                  std::min<std::int64_t>(delay.count(), UINT16_MAX))};
 }
 
 std::optional<Epoch> Listener::find_epoch_to_exceed(RobotRecord& robot,
@@ -345,6 +382,7 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
                                get_qualified_name(identity),
                                payload.software_version};
   setup.uses_previous_key = &request.key != &keys_.front();
+  setup.peer_instance = payload.instance;
   setup.is_operator = identity.role != PeerRole::robot;
   send_response(
       input, half_open_.add_handshake(input.now, {header.connection_id, setup, payload.header_key,

@@ -62,6 +62,14 @@ class Listener {
   /// Updates the highest epoch of `robot`. Returns nothing unless the epoch of `payload` is stale.
   [[nodiscard]] std::optional<Epoch> find_epoch_to_exceed(RobotRecord& robot,
                                                           const handshake::RequestPayload& payload);
+  /// Returns a rejection if a process other than `instance` may be using the robot's connection.
+  [[nodiscard]] std::optional<handshake::Rejection> check_instance(const Input& input,
+                                                                   const RobotRecord& robot,
+                                                                   std::uint64_t instance);
+  /// Accepts `request`, unless `robot` exceeds its rate of handshakes.
+  [[nodiscard]] std::optional<DropReason> limit_handshakes(const Input& input,
+                                                           const AuthenticatedRequest& request,
+                                                           PeerId robot);
   [[nodiscard]] bool has_capacity(PeerId robot) const;
   void accept_request(const Input& input, const AuthenticatedRequest& request, PeerId robot,
                       const SocketAddress& validated_host);

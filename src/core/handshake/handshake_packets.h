@@ -36,23 +36,27 @@ enum class RejectionCode : std::uint8_t {
   full,
   draining,
   stale_epoch,
-  unsupported,  ///< The gateway cannot decode the Request's payload.
-  declined,     ///< The robot follows a migration offer, and this gateway is no better.
-  list_query,   ///< The answer to a Request with kListQueryEpoch.
+  unsupported,    ///< The gateway cannot decode the Request's payload.
+  declined,       ///< The robot follows a migration offer, and this gateway is no better.
+  list_query,     ///< The answer to a Request with kListQueryEpoch.
+  duplicate_key,  ///< Another process with this key has a working connection.
+  retry,          ///< The gateway checks whether such a process still runs.
 };
 constexpr wire::EnumRange<RejectionCode> get_enum_range(RejectionCode /*value*/) {
-  return {.last = RejectionCode::list_query, .fallback = RejectionCode::unsupported};
+  return {.last = RejectionCode::retry, .fallback = RejectionCode::unsupported};
 }
 
 struct Rejection {
   RejectionCode code = RejectionCode::unauthorized;
-  Epoch highest_epoch = 0;  ///< For `stale_epoch`: the robot must exceed it.
-  ListOffer list_offer;     ///< For `list_query`.
+  Epoch highest_epoch = 0;           ///< For `stale_epoch`: the robot must exceed it.
+  ListOffer list_offer;              ///< For `list_query`.
+  std::uint16_t retry_delay_ms = 0;  ///< For `retry`: when to repeat the Request.
 
   [[nodiscard]] bool is_valid() const { return highest_epoch <= kMaxRememberedEpoch; }
   using Fields =
       wire::FieldList<wire::Field<1, &Rejection::code>, wire::Field<2, &Rejection::highest_epoch>,
-                      wire::Field<3, &Rejection::list_offer>>;
+                      wire::Field<3, &Rejection::list_offer>,
+                      wire::Field<4, &Rejection::retry_delay_ms>>;
 };
 
 /// Returns the MP_KEY option whose key data is the start of `noise_message`.

@@ -61,16 +61,19 @@ struct RequestPayload {
   /// Set until a gateway has compared an epoch of this process with its wall clock.
   bool is_epoch_unverified = false;
   wire::Capabilities capabilities = wire::get_own_capabilities();
+  /// A random number of the robot's process, which tells its new connections from those of another
+  /// process with its key.
+  std::uint64_t instance = 0;
 
   [[nodiscard]] bool is_valid() const;
-  using Fields = wire::FieldList<wire::Field<1, &RequestPayload::epoch>,
-                                 wire::Field<2, &RequestPayload::profile>,
-                                 wire::Field<3, &RequestPayload::weight>,
-                                 wire::Field<4, &RequestPayload::header_key, AsKeyBytes>,
-                                 wire::Field<5, &RequestPayload::migration_offer>,
-                                 wire::Field<6, &RequestPayload::software_version>,
-                                 wire::Field<7, &RequestPayload::is_epoch_unverified>,
-                                 wire::Field<8, &RequestPayload::capabilities>>;
+  using Fields = wire::FieldList<
+      wire::Field<1, &RequestPayload::epoch>, wire::Field<2, &RequestPayload::profile>,
+      wire::Field<3, &RequestPayload::weight>,
+      wire::Field<4, &RequestPayload::header_key, AsKeyBytes>,
+      wire::Field<5, &RequestPayload::migration_offer>,
+      wire::Field<6, &RequestPayload::software_version>,
+      wire::Field<7, &RequestPayload::is_epoch_unverified>,
+      wire::Field<8, &RequestPayload::capabilities>, wire::Field<9, &RequestPayload::instance>>;
 };
 
 struct ResponsePayload {

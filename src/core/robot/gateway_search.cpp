@@ -280,7 +280,8 @@ GatewaySearch::Candidate* GatewaySearch::add_candidate(TimePoint now, Cycle& cyc
         std::ranges::count(candidates_, kSlowAttemptTimeout, &Candidate::timeout) == 0;
     const Duration timeout = is_slow ? kSlowAttemptTimeout : kSilentAttemptTimeout;
     const RequestOptions options{.migration_offer = make_migration_offer(),
-                                 .is_epoch_unverified = is_epoch_unverified_};
+                                 .is_epoch_unverified = is_epoch_unverified_,
+                                 .instance = config_.instance};
     candidates_.push_back(
         {.attempt{key_pair_, identity, config_.get_cipher(), config, random_, options},
          .start_time = now,
@@ -333,6 +334,16 @@ void GatewaySearch::handle_rejection(TimePoint now, CandidateIterator candidate,
       break;
     case handshake::RejectionCode::draining:
       reject_candidate(now, candidate, RejectionReason::draining);
+      break;
+    case handshake::RejectionCode::duplicate_key:
+      reject_candidate(now, candidate, RejectionReason::duplicate_key);
+      break;
+    case handshake::RejectionCode::retry:
+      candidate->round_time =
+          std::min(candidate->round_time, now + rejection.retry_delay_ms * Duration{1ms});
+      if (!std::exchange(candidate->has_reply, true)) {
+        postpone_candidates(now + kBusyCandidateDelay);
+      }
       break;
     case handshake::RejectionCode::unsupported:
     case handshake::RejectionCode::list_query:

@@ -22,7 +22,8 @@ HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer&
   content_.cipher = cipher;
   content_.message = handshake::seal_request(
       noise_, {config.epoch, config.policy.profile, config.policy.weight, header_key_,
-               options.migration_offer, get_software_version(), options.is_epoch_unverified});
+               options.migration_offer, get_software_version(), options.is_epoch_unverified,
+               wire::get_own_capabilities(), options.instance});
 }
 
 void HandshakeAttempt::start_round(const LocalPaths& paths) {

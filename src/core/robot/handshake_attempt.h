@@ -14,6 +14,7 @@ namespace mpdgram::robot {
 struct RequestOptions {
   std::optional<handshake::MigrationOffer> migration_offer;
   bool is_epoch_unverified = false;
+  std::uint64_t instance = 0;
 };
 
 /// A robot's handshake with one gateway: one Noise message and one epoch, sent in rounds of one
@@ -87,8 +88,8 @@ class HandshakeAttempt {
   unsigned round_count_ = 0;
   /// A cookie is bound to the source address, which depends on the path and the destination.
   std::map<std::pair<PathId, SocketAddress>, handshake::Cookie> cookies_;
-  /// Repeated Responses have the same Noise message, which is decrypted once. Two processes with the
-  /// gateway's key send different ones.
+  /// Repeated Responses have the same Noise message, which is decrypted once. Two processes with
+  /// the gateway's key send different ones.
   std::optional<handshake::OpenedResponse> response_;
   decltype(handshake::ResponseContent::message) response_message_{};
 };

@@ -32,6 +32,8 @@ struct RobotCoreConfig {
   std::shared_ptr<membership::Membership> membership;
   /// Selects the learned gateways that this core uses. Empty: all of them.
   std::function<bool(const GatewayAddress&)> is_in_scope;
+  /// See handshake::RequestPayload::instance. The cores of one operator share it.
+  std::uint64_t instance = 0;
 
   [[nodiscard]] crypto::Cipher get_cipher() const {
     return has_aes_instructions ? crypto::Cipher::aes_256_gcm : crypto::Cipher::chacha20_poly1305;

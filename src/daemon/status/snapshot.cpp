@@ -78,6 +78,9 @@ std::string describe_rejection(RejectionReason reason) {
   if (reason == RejectionReason::unsupported_version) {
     return "unsupported_version: " + subflow::describe_wire_version();
   }
+  if (reason == RejectionReason::duplicate_key) {
+    return "duplicate_key: another running process uses this key; give each process its own key";
+  }
   return reason == RejectionReason::unauthorized
              ? "unauthorized: the gateway does not list this key, or its own public key differs"
              : std::string{to_string(reason)};

@@ -22,8 +22,7 @@ inline constexpr std::string_view kDuplicatePeerText =
     "a second running process uses this peer's key; give each process its own key";
 inline constexpr std::string_view kClockStepText =
     "this host's clock or a peer's has omitted some time, as that of a paused virtual machine "
-    "does; "
-    "datagrams of that moment may have been delivered late";
+    "does; datagrams of that moment may have been delivered late";
 
 /// The outcomes of the applications' datagrams, without those of a takeover's control messages.
 struct OutcomeCounters {

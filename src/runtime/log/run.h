@@ -30,6 +30,7 @@ class Run {
   /// Waits for the disk.
   ~Run();
 
+  [[nodiscard]] RunId get_id() const { return writer_record_.run_id; }
   /// The first call of any of these three functions records the start.
   [[nodiscard]] const WriterRecord& get_writer_record();
   /// Returns nothing if the file was missing, damaged, or a copy, which may be of any earlier run.

@@ -53,6 +53,7 @@ void Link::handle_event(const Event& event) {
     is_reachable = reachability->is_reachable;
   } else if (const auto* rejected = std::get_if<Rejected>(&event.detail)) {
     const bool is_permanent = rejected->reason == RejectionReason::unauthorized ||
+                              rejected->reason == RejectionReason::duplicate_key ||
                               rejected->reason == RejectionReason::unsupported_version;
     rejection_reason = is_permanent ? std::optional{rejected->reason} : std::nullopt;
   }
@@ -112,6 +113,9 @@ Duration measure_max_rtt(const std::deque<Link>& links) {
 }
 
 std::string describe_silence(const std::deque<Link>& links) {
+  if (std::ranges::count(links, RejectionReason::duplicate_key, &Link::rejection_reason) > 0) {
+    return "another running process uses this operator's key; stop it, or use another key";
+  }
   // A gateway that knows the robot and is not connected to it sends no answer.
   const auto get_rank = [](const Link& link) {
     const bool has_robot = link.answer && link.answer->progress >= RequestProgress::robot_silent;

@@ -80,6 +80,7 @@ void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMes
     ControlMessage answer = message;
     if (auto* const own_status = std::get_if<LeaseStatus>(&answer)) {
       own_status->request_age += request.gateway_age;
+      own_status->has_duplicate |= gateway_.has_duplicate(peer_);
       own_status->reader_version = request.reader_version;
       if (request.session != status->session || operator_name != status->operator_name) {
         own_status->session = {};

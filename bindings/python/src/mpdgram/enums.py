@@ -117,6 +117,7 @@ class RejectionReason(_OpenEnum):
     FULL = 1
     DRAINING = 2
     UNSUPPORTED_VERSION = 3
+    DUPLICATE_KEY = 4
 
 
 class PathStatus(_OpenEnum):
