@@ -41,6 +41,13 @@ TEST_F(OpenEndTest, FollowsArrivalsThatReceiverCouldNotConfirm) {
   expect_open_ends({"10- not_delivered"});
 }
 
+TEST_F(OpenEndTest, FollowsFirstDatagramsThatNeitherEndHasLogged) {
+  remove_trailer(write_segment(Role::robot, {}));
+  write_segment(Role::gateway, {make_range(RangeKind::delivered, 3, 5)});
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("0-3 indeterminate", "3-5 delivered"));
+  expect_open_ends({"5- indeterminate"});
+}
+
 TEST_F(OpenEndTest, FollowsConnectionThatOnlyReceiverHasLogged) {
   write_crashed_log();
   ++opened.epoch;

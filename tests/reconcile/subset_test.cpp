@@ -17,6 +17,7 @@ struct Datagram {
   DaemonSendId id;
   bool is_delivered = false;
   bool is_acknowledged = false;
+  bool has_failed_commit = false;  ///< At the gateway.
 };
 
 struct Node {
@@ -79,6 +80,9 @@ class History {
       start_run(node);
     } else if (draw_event(node.is_disk_full ? 4 : 30)) {
       node.is_disk_full = !node.is_disk_full;
+    } else if (draw_event(40)) {
+      copy(node.config.state_directory, directory_ / fmt::format("live-copy-{}", random_()),
+           fs::copy_options::recursive);
     } else if (draw_event(3)) {
       commit_batches(node);
     } else if (node.config.role == Role::robot) {
@@ -186,7 +190,7 @@ class History {
       (void)node.run->commit_batch(std::exchange(node.batches[index], {}), time_, index);
     }
     for (auto& [epoch, connection] : connections) {
-      if (connection.nodes.gateway == &node) {
+      if (connection.opened.gateway_key == node.key) {
         acknowledge_datagrams(connection, !node.is_disk_full);
       }
     }
@@ -195,8 +199,9 @@ class History {
   void acknowledge_datagrams(Connection& connection, bool is_durable) {
     for (; connection.committed_end < connection.received_end; ++connection.committed_end) {
       Datagram& datagram = connection.datagrams[connection.committed_end];
+      datagram.has_failed_commit = !is_durable;
       if (is_durable && datagram.is_delivered && connection.nodes.robot != nullptr &&
-          !draw_event(4)) {
+          connection.nodes.gateway != nullptr && !draw_event(4)) {
         datagram.is_acknowledged = true;
         add_record(connection, Role::robot, RangeKind::acknowledged, connection.committed_end);
       }
@@ -272,16 +277,20 @@ TEST_P(SubsetTest, GivesNoWrongAnswer) {
   if (!history.has_restore) {
     EXPECT_EQ(count_crashes(states), history.crash_count);
     for (const auto& [key, connection] : complete_index.connections) {
+      const auto& appearances = connection.appearances.robot;
+      const bool is_opening_lost = appearances.empty() || appearances.front().is_repeated;
       for (std::uint64_t sequence = 0;
            const Datagram& datagram : history.connections.at(key.epoch).datagrams) {
-        EXPECT_TRUE(datagram.is_acknowledged || positions.contains({key.epoch, sequence}))
+        // If both ends have lost their records, no row means `indeterminate`.
+        EXPECT_TRUE(datagram.is_acknowledged || positions.contains({key.epoch, sequence}) ||
+                    (is_opening_lost && datagram.has_failed_commit))
             << fmt::format("epoch {}, sequence {} has no row", key.epoch, sequence);
         ++sequence;
       }
     }
   }
 
-  // One directory has the segments of all endpoints, and those of their backups.
+  // One directory has the segments of all endpoints, and those of their backups and live copies.
   const auto segments = log::find_segments(directory.get_path()).value();
   const fs::path archive = directory.get_path() / "archive";
   std::mt19937 random{GetParam()};

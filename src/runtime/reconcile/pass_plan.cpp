@@ -70,6 +70,7 @@ void slice_direction(Window window, std::span<const Extent> extents,
                      std::uint64_t max_interval_count, std::vector<Slice>& slices) {
   std::vector<Extent> overlapping;
   SequenceNumber max_end = 0;
+  const std::size_t first_slice_index = slices.size();
   for (std::size_t index = 0; index < extents.size(); ++index) {
     const SequenceInterval sequences = extents[index].records.sequences;
     std::erase_if(overlapping, [&](const Extent& each) {
@@ -81,6 +82,10 @@ void slice_direction(Window window, std::span<const Extent> extents,
     window.sequences = {sequences.first,
                         is_last ? max_end : extents[index + 1].records.sequences.first};
     append_parts(make_slice(window, overlapping), max_interval_count, slices);
+  }
+  if (!extents.empty()) {
+    // Both ends may have lost their first records.
+    slices[first_slice_index].window.sequences.first = 0;
   }
 }
 
