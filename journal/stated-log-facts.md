@@ -34,11 +34,11 @@ has a run's start and orderly end. The tools use a location only as a label.
 directory. CI runs 20 seeds. 1,500 seeds gave no wrong answer, and showed one omission, now fixed: no row for first datagrams that both ends had lost. Each of six
 mutations of the rules fails 4 to 17 of 20 seeds; one of them only after live copies were added.
 
-`reconcile` and `timeline` lost about 350 lines, and `log` gained about 170.
+`reconcile` and `timeline` lost about 300 lines, and `log` gained about 170.
 
 ## Cost
 
 - About 80 bytes per segment, in the block of its first commit.
 - Lost synced writes at a crash show as `unverified` until the receiver has restarted. A whole connection that an operator's disk has lost stays `unverified`.
-- In older logs, a crash is listed per worker or link, a segment without a connection has no robot, and a connection that was lost whole is `unverified`.
+- In older logs, a crash is listed per link, and per group of workers whose segments overlap (per worker was tried, and was a regression for a tester), a segment without a connection has no robot, and a connection that was lost whole is `unverified`.
 - Rows of clients that alternate are no longer merged.

@@ -12,6 +12,7 @@ import pytest
 
 from daemons import Fleet, Link
 from local_clients import ClientGroup, RecordingClient, mpdgram
+from real_time import RealTimeChecks
 
 CHANNEL = 7
 LOSSY_PATH = '[[path]]\nname="a"\ndelay_ms=5\nloss_percent=10\n'
@@ -33,8 +34,8 @@ def list_used_ids(sender: RecordingClient) -> dict[int, range]:
 class Stream:
     """Datagrams from the clients of one daemon to a client of another, over a lossy path."""
 
-    def __init__(self, fleet: Fleet, clients: ClientGroup) -> None:
-        self._fleet, self._clients = fleet, clients
+    def __init__(self, fleet: Fleet, clients: ClientGroup, real_time: RealTimeChecks) -> None:
+        self._fleet, self._clients, self._real_time = fleet, clients, real_time
         self._operator_key = fleet.authorize_operator("alice")
         robot_key = fleet.authorize_robot("r1")
         gateway = fleet.start_gateway()
@@ -121,6 +122,21 @@ class Stream:
         return [("not_transmitted" if position[1] is None else resolutions.get(position),
                  payload in read_payloads) for payload, position in self._list_unknown_outcomes()]
 
+    def check_results(self, robot_name: str, direction: str, has_crashed: bool = False) -> None:
+        results = self.list_results(robot_name, direction)
+        undecided = {("indeterminate", False), ("indeterminate", True)}
+        after_crash = ({("not_transmitted", False), ("indeterminate", False)} if has_crashed
+                       else set())
+        assert len(results) >= 10
+        assert set(results) <= {("delivered", True), ("not_delivered", False),
+                                *undecided, *after_crash}
+        # A stall can outlast the timeout of a release or a claim, and then no log has the answer.
+        self._real_time.check_count(sum(result in undecided - after_crash for result in results), 0,
+                                    "indeterminate outcomes", per_stall=len(results))
+        expected = {("not_delivered", False), *[("delivered", True)] * has_crashed}
+        self._real_time.check_count(len(expected - set(results)), 0, "resolutions are absent",
+                                    per_stall=len(expected))
+
     def check_send_ids(self, is_operator: bool) -> None:
         """Require the client's identifier in each row, as `first_send_id` only if it is unique."""
         rows = {(row["epoch"], row["first_sequence"] + offset):
@@ -151,17 +167,9 @@ class Stream:
 
 
 @pytest.fixture
-def stream(fleet: Fleet) -> Iterator[Stream]:
+def stream(fleet: Fleet, real_time: RealTimeChecks) -> Iterator[Stream]:
     with contextlib.closing(ClientGroup()) as clients:
-        yield Stream(fleet, clients)
-
-
-def check_results(results: list[tuple[str | None, bool]], has_crashed: bool = False) -> None:
-    permitted = {("delivered", True), ("not_delivered", False)}
-    assert set(results) <= permitted | ({("not_transmitted", False), ("indeterminate", False)}
-                                        if has_crashed else set())
-    assert ("not_delivered", False) in results
-    assert not has_crashed or ("delivered", True) in results
+        yield Stream(fleet, clients, real_time)
 
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL], ids=["stop", "crash"])
@@ -177,8 +185,8 @@ def test_row_of_each_unknown_outcome_agrees_with_the_receiver(
     stream.daemons[sender_name].stop(stop_signal)
     stream.stop_daemons()
 
-    check_results(stream.list_results("alice" if sender_name == "alice" else "r1", direction),
-                  has_crashed=stop_signal == signal.SIGKILL)
+    stream.check_results("alice" if sender_name == "alice" else "r1", direction,
+                         has_crashed=stop_signal == signal.SIGKILL)
 
 
 def test_confirmed_commands_have_no_rows_after_release(stream: Stream) -> None:
@@ -199,7 +207,7 @@ def test_commands_are_resolved_after_their_gateway_has_crashed(stream: Stream) -
     stream.daemons["gateway"].stop(signal.SIGKILL)
     stream.stop_daemons()
 
-    check_results(stream.list_results("alice", "up"), has_crashed=True)
+    stream.check_results("alice", "up", has_crashed=True)
 
 
 def test_commands_have_rows_after_write_errors_of_the_operator(stream: Stream) -> None:
@@ -213,7 +221,7 @@ def test_commands_have_rows_after_write_errors_of_the_operator(stream: Stream) -
         stream.send_datagrams()
     stream.stop_daemons()
 
-    check_results(stream.list_results("alice", "up"))
+    stream.check_results("alice", "up")
 
 
 def test_commands_of_two_takeovers_have_different_rows(stream: Stream) -> None:
@@ -226,7 +234,7 @@ def test_commands_of_two_takeovers_have_different_rows(stream: Stream) -> None:
     stream.send_datagrams()
     stream.stop_daemons()
 
-    check_results(stream.list_results("alice", "up"))
+    stream.check_results("alice", "up")
 
 
 @pytest.mark.parametrize("senders", ["one", "concurrent", "successive"])
@@ -243,7 +251,7 @@ def test_rows_have_the_unambiguous_send_ids_of_clients(
         stream.send_datagrams()
     stream.stop_daemons()
 
-    check_results(stream.list_results("alice" if sender_name == "alice" else "r1", direction))
+    stream.check_results("alice" if sender_name == "alice" else "r1", direction)
     stream.check_send_ids(is_operator=sender_name == "alice")
 
 
@@ -272,4 +280,4 @@ def test_datagrams_that_the_operator_has_not_read_are_resolved(stream: Stream) -
     stream.send_datagrams()
     stream.stop_daemons()
 
-    check_results(stream.list_results("r1", "up"))
+    stream.check_results("r1", "up")

@@ -85,6 +85,18 @@ def sign_gateway_list(fleet, directory):
     return ["--authority", authority.public_key]
 
 
+@pytest.mark.parametrize("release_files", ["0.4.0"], indirect=True)
+def test_crash_of_two_workers_of_earlier_release_is_listed_once(fleet, release_files):
+    segments = list(release_files.glob("gateway-state/log/*-0000000001-*.mlog"))
+    assert len(segments) == 2
+    for path in segments:  # The trailer that a start appends to the original file.
+        path.write_bytes(path.read_bytes() + bytes.fromhex(path.stem[-16:] + "02"))
+
+    result = fleet.run_command("events", "--json", "--all-robots", release_files)
+
+    assert [item["event"] for item in json.loads(result.stdout)["events"]].count("crash") == 1
+
+
 def test_daemons_continue_from_files_of_earlier_release(fleet, release_files):
     client, server = fleet.open_application(), fleet.open_application()
     addresses = {7000: fleet.allocate_address(), 6000: server.address,

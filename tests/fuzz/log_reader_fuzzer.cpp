@@ -31,6 +31,7 @@ void check_round_trip(const Commit& commit) {
 
 void fuzz_segment(std::span<const std::byte> input) {
   static_cast<void>(parse_segment(input, check_round_trip));
+  static_cast<void>(decode_writer_record(input));
 
   std::vector<std::byte> segment;
   append_segment_header(segment, {});

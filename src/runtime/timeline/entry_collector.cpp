@@ -46,23 +46,45 @@ Result<void> EntryCollector::read_segment(const reconcile::InputSegment& segment
     last_time = commit.time;
     add_commit(commit);
   });
-  // A gateway's crash is either an event of its own, or one of the selected robot's connection.
-  const bool is_gateway = role_ == log::Role::gateway;
-  const bool is_of_connection = is_gateway && !query_.has_all_robots;
-  if (last_time && (is_of_connection ? crashes_.open_segment_ids : crashes_.last_segment_ids)
-                       .contains(segment_id)) {
-    const bool is_of_gateway = is_gateway && !is_of_connection;
-    add_entry(
-        is_of_gateway || open_connection_ids_.empty() ? ConnectionId{}
-                                                      : open_connection_ids_.back(),
-        {.time = *last_time,
-         .kind = "crash",
-         .subject = is_of_gateway && !file.writer ? fmt::format("worker-{}", worker_index) : ""});
+  if (last_time) {
+    add_crash(segment, *last_time);
   }
   return damage.map([](const log::SegmentDamage& /*reported_by_log_index*/) {});
 }
 
+void EntryCollector::add_crash(const reconcile::InputSegment& segment, WallTime time) {
+  // A gateway's crash is either an event of its own, or one of the selected robot's connection.
+  const bool is_of_gateway = role_ == log::Role::gateway && query_.has_all_robots;
+  const bool is_of_run = role_ == log::Role::robot || is_of_gateway;
+  if (!(is_of_run ? crashes_.last_segment_ids : crashes_.open_segment_ids)
+           .contains(segment.file.header->segment_id)) {
+    return;
+  }
+  if (is_of_gateway && !segment.file.writer) {
+    worker_crashes_[writer_name_].push_back(
+        {segment.name.worker_index, segment.file.start_time.value_or(time), time});
+    return;
+  }
+  add_entry(
+      is_of_gateway || open_connection_ids_.empty() ? ConnectionId{} : open_connection_ids_.back(),
+      {.time = time, .kind = "crash"});
+}
+
 std::vector<Entry> EntryCollector::take_entries() {
+  role_ = log::Role::gateway;
+  for (auto& [gateway, crashes] : std::exchange(worker_crashes_, {})) {
+    writer_name_ = gateway;
+    std::ranges::sort(crashes, std::greater{}, &WorkerCrash::end_time);
+    // A gateway has one process at a time, so overlapping segments are of one run.
+    for (WallTime run_start_time = WallTime::max(); const WorkerCrash& crash : crashes) {
+      if (crash.end_time < run_start_time) {
+        add_entry({}, {.time = crash.end_time,
+                       .kind = "crash",
+                       .subject = fmt::format("worker-{}", crash.worker_index)});
+      }
+      run_start_time = std::min(run_start_time, crash.start_time);
+    }
+  }
   std::ranges::stable_sort(entries_, {}, &Entry::time);
   runs_.clear();
   return std::exchange(entries_, {});

@@ -24,6 +24,14 @@ class EntryCollector {
   [[nodiscard]] std::vector<Entry> take_entries();
 
  private:
+  /// An interrupted segment of a gateway whose log does not state its runs.
+  struct WorkerCrash {
+    std::size_t worker_index = 0;
+    WallTime start_time;
+    WallTime end_time;
+  };
+
+  void add_crash(const reconcile::InputSegment& segment, WallTime time);
   void add_commit(const log::Commit& commit);
   void add_opened(WallTime time, const ConnectionOpenedRecord& record);
   /// Returns true if the query selects by a name, and `name` is another.
@@ -36,6 +44,7 @@ class EntryCollector {
   const std::set<PublicKey>& robot_keys_;
   const Query& query_;
   std::vector<Entry> entries_;
+  std::map<std::string, std::vector<WorkerCrash>> worker_crashes_;  ///< By gateway.
   /// The index of the latest entry of each source, robot, connection, kind and subject.
   std::map<std::tuple<log::Role, std::string, ConnectionId, std::string_view, std::string>,
            std::size_t>
