@@ -1,7 +1,8 @@
 #pragma once
 
 // Adds one field to every message, nested ones too. The compiler includes this file before the
-// sources of each module that uses the field codec.
+// sources of each module that uses the field codec. A gateway list gains its fields as text
+// instead.
 
 #include <typeinfo>
 
@@ -51,8 +52,13 @@ using HasLowerNumber = std::bool_constant<(First::kNumber < Second::kNumber)>;
 
 namespace mpdgram::wire::codec {
 
+template <typename Value>
+concept HasFrozenSchema = requires {
+  typename Value::FrozenSchema;
+};
+
 template <Message Value>
-struct CheckedSchema<Value> {
+requires(!HasFrozenSchema<Value>) struct CheckedSchema<Value> {
   using Fields = boost::mp11::mp_sort<
       boost::mp11::mp_push_back<typename Schema<Value>::Fields, test::ExtraField>,
       test::HasLowerNumber>;

@@ -172,3 +172,29 @@ def test_rolling_restart_loses_nothing_in_virtual_time(mpdgram_binary, tmp_path,
     assert takeovers["planned_moves"] >= 2 * takeovers["robots"] == 2 * takeovers["grants"]
     for traffic in [report, takeovers["commands"], takeovers["uplink"]]:
         assert traffic["delivered"] == traffic["offered"] > 5000
+
+
+@pytest.mark.parametrize("upgraded_role", ["signer", "gateway", "robot"])
+def test_gateway_list_with_extra_fields_reaches_robot(fleet, upgraded_role):
+    def get_binary(role: str) -> Path:
+        return fleet.binary.parent / ("next-release" if role == upgraded_role else "") / "mpdgram"
+
+    authority, key = fleet.create_authority(), fleet.authorize_robot("r1")
+    listed_gateway = fleet.start_gateway(name="listed")
+    path = fleet.directory / "gateways.txt"
+    # These values give the largest answer to a query.
+    path.write_text(f"version {2**63 - 1}\nexpires never\n{listed_gateway.contact} rack=7 zone=a\n"
+                    f"revoked-authority {fleet.create_key('former').public_key}")
+    run_command(get_binary("signer"), "sign", "--allow-unknown-fields", "--key", authority.path,
+                path)
+    gateway = fleet.start_gateway(f"--gateways={path}")
+    robot = fleet.start_robot(key, [gateway])
+    assert robot.stop() == 0 and gateway.stop() == 0
+    (robot.state_directory / "learned-gateways").unlink(missing_ok=True)
+    for role, daemon in [("gateway", gateway), ("robot", robot)]:
+        daemon.command[0] = str(get_binary(role))
+        daemon.start()
+
+    robot.wait_for_log(f"learned version {2**63 - 1}")
+    assert gateway.stop() == 0
+    robot.wait_for_log(f"{listed_gateway.address}: connected")

@@ -17,6 +17,7 @@ struct EncodedEntry {
   crypto::KeyBytes public_key{};
   std::string address;
   std::vector<std::string> attributes;
+  using FrozenSchema = void;  ///< See EncodedList.
   using Fields = FieldList<Field<1, &EncodedEntry::public_key>, Field<2, &EncodedEntry::address>,
                            Field<3, &EncodedEntry::attributes>>;
 };
@@ -30,6 +31,7 @@ struct EncodedList {
   std::optional<crypto::KeyBytes> revoked_authority;
   std::string fleet_name;
   std::vector<std::string> unknown_lines;
+  using FrozenSchema = void;  ///< Tells tests/next_release to add no numbered field.
   using Fields =
       FieldList<Field<1, &EncodedList::version>, Field<2, &EncodedList::entries>,
                 Field<3, &EncodedList::revoked_keys>, Field<4, &EncodedList::revoked_authority>,
