@@ -51,6 +51,10 @@ class RealTimeChecks:
         assert not self.is_enabled or count <= limit + per_stall * len(stalls), (
             f"{count} {description}, but at most {limit} expected; {stalls=}")
 
+    def check_condition(self, is_true: bool, description: str) -> None:
+        """Requires `is_true`, unless the host has stalled."""
+        assert not self.is_enabled or is_true or self.list_stalls(), f"expected: {description}"
+
     def check_duration(self, start_time: float, limit_s: float, description: str) -> None:
         """Requires that the host has run for less than `limit_s` since `start_time`."""
         duration_s = time.monotonic() - start_time

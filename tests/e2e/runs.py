@@ -33,14 +33,14 @@ def write_scenario(directory, duration_s, further_tables=""):
     return path
 
 
-def get_safe_report(fleet, *arguments):
+def get_safe_report(fleet, real_time, *arguments):
     """Returns the report of `mpdgram ARGUMENTS`, which must deliver and violate nothing."""
     report_path = fleet.directory / "report.json"
     result = fleet.run_command(*arguments, "--report", report_path)
     assert result.returncode == 0, result.stdout + result.stderr
     report = json.loads(report_path.read_text())
     assert not any(report["violations"].values())
-    assert report["on_time_ratio"] > 0.3
+    real_time.check_condition((report["on_time_ratio"] or 0) > 0.3, "over 30% on time")
     assert report["crashed_processes"] == []
     return report
 

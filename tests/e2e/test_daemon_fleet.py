@@ -44,7 +44,7 @@ def test_run_with_killed_gateway_host_passes_and_faulty_records_fail(fleet, make
     hosts = [fleet.start_process(f"host-{index}", "setsid", *make_command(
         "run", f"--host-index={index}", f"--binary={fleet.binary}", f"--start-at={start_time}",
         f"--state-dir={tmp_path / 'state'}")) for index in range(len(ROLES))]
-    time.sleep(start_time + 3 - time.time())
+    time.sleep(max(start_time + 3 - time.time(), 0))
     os.killpg(hosts[1].popen.pid, signal.SIGKILL)
     hosts[1].wait_for_exit()
     time.sleep(1)

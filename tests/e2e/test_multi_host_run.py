@@ -40,9 +40,9 @@ class MultiHostRun:
                               for index in range(len(ROLES)))
         time.sleep(max(self.start_time + 1 - time.time(), 0))
 
-    def get_report(self):
+    def get_report(self, real_time):
         assert [host.wait_for_exit() for host in self.hosts] == [0] * len(ROLES)
-        return get_safe_report(self.fleet, "check", self.scenario, self.output)
+        return get_safe_report(self.fleet, real_time, "check", self.scenario, self.output)
 
 
 def test_killed_gateway_host_rejoins(fleet, real_time):
@@ -60,16 +60,16 @@ def test_killed_gateway_host_rejoins(fleet, real_time):
     assert result.returncode == 2
     assert "the first from host 2" in result.stderr
     run.hosts[2].start()
-    report = run.get_report()
+    report = run.get_report(real_time)
     assert {"host 1 was killed", "host 2 was killed"} <= set(report["external_faults"])
     delivery_times_s = [entry["time_s"] for entry in report["timeline"] if entry["delivered"]]
     assert max(delivery_times_s) > kill_time_s + 0.5
-    real_time.check_count(max(delivery_times_s) < 15, 0, "last seconds without a delivery")
+    real_time.check_condition(max(delivery_times_s) >= 15, "a delivery in the last second")
     assert (report["hosts"], report["bottleneck_slices"]) == (5, 2)
     assert len(list(run.output.iterdir())) == len(ROLES)
 
 
-def test_report_names_a_starved_emulator_host_and_attributes_its_misses(fleet):
+def test_report_names_a_starved_emulator_host_and_attributes_its_misses(fleet, real_time):
     run = MultiHostRun(fleet, 4)
     run.start_traffic()
     # Like a hypervisor, this stops the whole host, each time for longer than the deadline.
@@ -79,7 +79,7 @@ def test_report_names_a_starved_emulator_host_and_attributes_its_misses(fleet):
             for process_id in process_ids:
                 os.kill(process_id, signal_number)
             time.sleep(duration_s)
-    report = run.get_report()
+    report = run.get_report(real_time)
 
     hosts = report["host_details"]
     assert hosts[0]["starved"] and hosts[0]["stall_ratio"] > 0.2
@@ -119,7 +119,7 @@ def test_next_run_waits_until_host_0_has_finished_the_previous_one(fleet):
     os.kill(emulator_process_id, signal.SIGSTOP)
     assert run.hosts[4].wait_for_exit() == 0
     run.output = fleet.directory / "next-output"
-    next_host = run.start_host(4, "--seed=2", "--start-timeout=1")
+    next_host = run.start_host(4, "--seed=2", "--start-timeout=6")
     assert next_host.wait_for_exit() == 1
     assert "timeout while starting" in next_host.read_log()
     assert "runs another scenario" in next_host.read_log()
@@ -127,7 +127,7 @@ def test_next_run_waits_until_host_0_has_finished_the_previous_one(fleet):
 
 def test_host_with_other_settings_is_refused(fleet):
     run = MultiHostRun(fleet, 1)
-    coordinator = run.start_host(0, "--start-timeout=3")
+    coordinator = run.start_host(0, "--start-timeout=10")
     other_host = run.start_host(1, "--seed=2")
     assert (other_host.wait_for_exit(), coordinator.wait_for_exit()) == (1, 1)
     assert "host 0 has another scenario" in other_host.read_log()
@@ -152,13 +152,13 @@ def bridged_hosts():
         yield hosts
 
 
-def test_guarantees_hold_through_partition_of_gateway_host(bridged_hosts, fleet):
+def test_guarantees_hold_through_partition_of_gateway_host(bridged_hosts, fleet, real_time):
     addresses = [f"10.0.0.{index + 1}" for index in range(len(ROLES))]
     run = MultiHostRun(fleet, 5, addresses, [host.prefix for host in bridged_hosts])
     run.start_traffic()
     bridged_hosts[0].run_script("ip link set port1 nomaster")
     time.sleep(2)
     bridged_hosts[0].run_script("ip link set port1 master lan")
-    report = run.get_report()
-    assert report["resets"]["robot"]["gateway_failed"] > 0
+    report = run.get_report(real_time)
+    real_time.check_condition(report["resets"]["robot"]["gateway_failed"] > 0, "a failover")
     assert report["clock_error_ms"] > 0

@@ -473,8 +473,8 @@ def test_ipv6_path_with_fixed_port_tries_new_address(
     deployment.check_no_reconnect(real_time)
 
 
-def test_silent_ipv6_path_keeps_trying_new_address(network: Network,
-                                                   deployment: Deployment) -> None:
+def test_silent_ipv6_path_keeps_trying_new_address(network: Network, deployment: Deployment,
+                                                   real_time: RealTimeChecks) -> None:
     def count_ports(address: str) -> int:
         return str(modem.run_script("nft list set inet modem flows")).count(address)
 
@@ -490,7 +490,7 @@ def test_silent_ipv6_path_keeps_trying_new_address(network: Network,
     port_count = count_ports("fd00:8::50")
 
     wait_until(lambda: count_ports("fd00:8::51") > 1, "a second port tries the new address")
-    assert count_ports("fd00:8::50") <= max(port_count, 1)
+    real_time.check_count(count_ports("fd00:8::50"), max(port_count, 1), "ports of the old address")
 
 
 def test_silent_fixed_port_returns_from_a_rejected_ipv6_address(network: Network,

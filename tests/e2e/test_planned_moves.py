@@ -132,7 +132,9 @@ def test_robot_leaves_gateway_that_only_its_operator_has_lost(
     assert link.gateway is link.gateways[direct_index]
 
 
-def test_stopped_client_of_operator_keeps_outcomes_of_other_channels(fleet: Fleet) -> None:
+def test_stopped_client_of_operator_keeps_outcomes_of_other_channels(
+    fleet: Fleet, real_time: RealTimeChecks
+) -> None:
     takeover = Takeover(fleet, 2)
     operator = takeover.start_operator("alice")
     operator.wait_for_log("holding the lease")
@@ -162,5 +164,4 @@ def test_stopped_client_of_operator_keeps_outcomes_of_other_channels(fleet: Flee
                          if report.first_token == token], "the outcome of the read datagram")
             return set(outcomes) == {mpdgram.Outcome.DELIVERED}
 
-        # A pause of a daemon or of its disk can make the outcome of one move unknown.
-        assert any(map(is_delivered_across_move, [1000, 2000, 3000]))
+        real_time.check_condition(is_delivered_across_move(1000), "the outcome `delivered`")

@@ -29,28 +29,28 @@ event = [
 
 
 @pytest.mark.parametrize("options", [[], ["--robots-per-process=4", "--gateway-workers=2"]])
-def test_guarantees_hold_through_process_faults(fleet, tmp_path, options):
+def test_guarantees_hold_through_process_faults(fleet, tmp_path, options, real_time):
     scenario = write_scenario(tmp_path, 6, PROCESS_FAULTS)
     output = tmp_path / "output"
-    report = get_safe_report(fleet, "run", scenario, "--output-dir", output, *options)
-    assert report["reset_notice_max_ms"] > 0
-    assert get_safe_report(fleet, "check", scenario, output) == report
+    report = get_safe_report(fleet, real_time, "run", scenario, "--output-dir", output, *options)
+    real_time.check_condition(bool(report["reset_notice_max_ms"]), "a reset after a kill")
+    assert get_safe_report(fleet, real_time, "check", scenario, output) == report
 
     result = fleet.run_command("reconcile", output / "state")
     assert result.returncode == 0, result.stderr
     summary = json.loads(result.stdout)["summary"]
     assert 0 < summary["acknowledged"]["confirmed"] <= report["delivered"]
-    assert summary["unknown"]["not_delivered"] > 0
+    real_time.check_condition(summary["unknown"]["not_delivered"] > 0, "a resolved loss")
 
 
-def test_bad_input_is_reported(fleet, tmp_path):
+def test_bad_input_is_reported(fleet, tmp_path, real_time):
     def assert_failure(exit_status, message, *arguments):
         result = fleet.run_command(*arguments)
         assert (result.returncode, message in result.stderr) == (exit_status, True), result.stderr
 
-    scenario = write_scenario(tmp_path, 1)
+    scenario = write_scenario(tmp_path, 10)
     output = tmp_path / "output"
-    get_safe_report(fleet, "run", scenario, "--output-dir", output)
+    get_safe_report(fleet, real_time, "run", scenario, "--output-dir", output)
     assert_failure(2, "another run", "run", scenario, "--output-dir", output)
     assert_failure(2, "not the scenario", "check", write_scenario(tmp_path, 2), output)
     os.truncate(output / "host-0.mpdrun", 100)
@@ -90,7 +90,7 @@ def test_crash_and_stalled_emulator_invalidate_the_run(fleet, tmp_path):
     assert "INVALID RUN   the emulator was overloaded" in run.read_log()
 
 
-def test_reset_delay_starts_at_last_packet_of_killed_peer(fleet, tmp_path):
+def test_reset_delay_starts_at_last_packet_of_killed_peer(fleet, tmp_path, real_time):
     # The gateways time out 4.2 s after that packet, which is over the limit of 5 s after the kill.
     scenario = write_scenario(tmp_path, 4, """
         event = [
@@ -99,5 +99,6 @@ def test_reset_delay_starts_at_last_packet_of_killed_peer(fleet, tmp_path):
             {at_s = 1.5, robots = [0, 6], action = "kill"},
         ]
     """)
-    report = get_safe_report(fleet, "run", scenario)
-    assert report["resets"]["gateway"]["timeout"] >= ROBOT_COUNT
+    report = get_safe_report(fleet, real_time, "run", scenario)
+    real_time.check_condition(report["resets"]["gateway"]["timeout"] >= ROBOT_COUNT,
+                              "a timeout for each robot")

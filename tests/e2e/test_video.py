@@ -38,12 +38,11 @@ def test_path_death_loses_only_the_frames_in_flight(fleet, repository_root, monk
         "ffmpeg -nostdin -loglevel error -i source.ts -c copy -f h264 -".split(), cwd=directory)
     # The 4 s outage covers 120 frames.
     plain_indices = find_incomplete_frames(source_stream, directory / "plain.h264")
-    real_time.check_count(120 - len(plain_indices), 10, "frames that escaped the outage",
-                          per_stall=120)
+    real_time.check_condition(len(plain_indices) >= 110, "plain UDP loses the frames of the outage")
     indices = find_incomplete_frames(source_stream, directory / "mpdgram.h264")
     assert len(indices) < FRAME_COUNT
     later_indices = [index for index in indices if index - indices[0] >= MAX_INCOMPLETE_FRAME_COUNT]
-    real_time.check_count(len(later_indices), 0, "frames lost later", per_stall=FRAME_COUNT)
+    real_time.check_condition(not later_indices, f"no loss of the frames {later_indices}")
     # Without feedback, an incomplete frame damages the pictures up to the next periodic keyframe.
     dependent_frames = {dependent for index in indices for dependent in
                         range(index, (index // KEYFRAME_INTERVAL + 1) * KEYFRAME_INTERVAL)}
