@@ -1,5 +1,7 @@
 # When a forwarded datagram is `delivered`
 
+Replaced by `channel-receipts.md`. The settling of datagrams and the stall timeout still apply.
+
 ## Problem
 
 The daemon logged a datagram as delivered when it took it from the endpoint. Three things could still lose it:

@@ -11,10 +11,10 @@
 
 namespace mpdgram::api {
 
-/// Counts the datagrams of some receipts that no application has got.
+/// Counts the datagrams of some receipts that were neither confirmed nor forwarded.
 class DropTally {
  public:
-  /// Returns how many were settled as `dropped` or `unread` since the previous call.
+  /// Returns how many were settled as `dropped`, `unread` or `unknown` since the previous call.
   [[nodiscard]] std::uint64_t take_count() { return std::exchange(*count_, 0); }
 
  private:
@@ -121,8 +121,7 @@ class Receipt {
 
     void settle_datagram(Disposition disposition) {
       if (receiver != nullptr) {
-        if (drop_count &&
-            (disposition == Disposition::dropped || disposition == Disposition::unread)) {
+        if (drop_count && !is_success(disposition) && disposition != Disposition::relayed) {
           ++*drop_count;
         }
         if (observer) {

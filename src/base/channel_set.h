@@ -16,6 +16,8 @@ using ChannelSet = std::bitset<std::numeric_limits<ChannelId>::max() + 1>;
 struct ChannelReadiness {
   ChannelSet expected;  ///< The channels for which one is configured or attached.
   ChannelSet ready;     ///< Those of which it is neither absent nor stalled.
+  /// Those whose destination causes ICMP errors. Their datagrams may still count as forwarded.
+  ChannelSet unreachable;
 };
 
 [[nodiscard]] inline ChannelSet make_channel_set(std::span<const ChannelId> channels) {

@@ -3,6 +3,6 @@ mpdgram_add_test(daemon
           metrics_response_test.cpp peer_file_test.cpp port_registry_test.cpp status_test.cpp
   DEPENDS mpdgram_daemon_services)
 mpdgram_add_test(channels
-  SOURCES consumer_queue_test.cpp discard_history_test.cpp egress_tracker_test.cpp
-          private_network.cpp socket_inspector_test.cpp udp_channel_test.cpp
-  DEPENDS mpdgram_daemon_services)
+  SOURCES consumer_monitor_test.cpp consumer_queue_test.cpp ingress_test.cpp receipt_test.cpp
+          socket_inspector_test.cpp system_host_test.cpp udp_channel_test.cpp virtual_host.cpp
+  DEPENDS mpdgram_daemon_channels)

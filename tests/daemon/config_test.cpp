@@ -81,6 +81,8 @@ TEST_F(ConfigTest, ErrorNamesFileLineAndCause) {
       {"channel = 'id=1,forward=127.0.0.1:0'", "the port of a destination must not be 0"},
       {"channel = 'id=1,listen=[::1]:1,forward=[::1]:1'", "listen and forward must differ"},
       {"channel = ['id=1,listen=[::1]:1',\n'id=1,listen=[::1]:2']", ":5: channel: id 1 is used"},
+      {"channel = 'id=1,forward=[::1]:1,trust_network=true'",
+       "trust_network: no longer exists: delete it"},
       {"path = ['name=a', 'name=a']", "robot.toml:4: path: the name \"a\" is used twice"},
       {"path = 'name=a,bind=wwan0'", "robot.toml:4: path: bind: \"wwan0\" is not an IP address"},
       {"path = 'name=a,device=sixteen-letters-'", "is longer than 15 characters"},

@@ -1,12 +1,15 @@
 #include "daemon/channels/consumer_queue.h"
 
-#include <array>
 #include <functional>
 
 #include "daemon/support.h"
 
 namespace mpdgram::daemon {
 namespace {
+
+void record_send(ConsumerQueue& queue, TimePoint now, const SendSize& size) {
+  queue.end_send(now, size, queue.begin_send(size), true);
+}
 
 /// A socket that gets 200 datagrams per second unless it is stalled. Like Linux, it moves all
 /// waiting datagrams to a reader queue, and frees their memory only when that is empty.
@@ -24,7 +27,7 @@ class SocketModel {
       if (time_ % 5ms == 0ms && queue_.is_stalled(kMinStallTimeout)) {
         ++drop_count;
       } else if (time_ % 5ms == 0ms) {
-        queue_.handle_send({1, 100});
+        record_send(queue_, kStart + time_, {1, 100});
         ++charged_count_;
         ++unread_count_;
       }
@@ -45,7 +48,7 @@ class SocketModel {
     }
   }
 
-  ConsumerQueue queue_{kStart, {}};
+  ConsumerQueue queue_;
   Duration time_{};
   std::size_t unread_count_ = 0;
   std::size_t reader_count_ = 0;
@@ -120,22 +123,10 @@ TEST(StallDetectionTest, LearnsIntervalFromSparseDatagramsThatWaitBriefly) {
   EXPECT_EQ(estimator.get_timeout(), kMinStallTimeout);
 }
 
-TEST(StallDetectionTest, ReadThatSeveralWorkersSeeCountsOnce) {
-  const auto backlog = std::make_shared<ConsumerBacklog>();
-  std::vector<ConsumerQueue> queues(16, ConsumerQueue{kStart, {}, backlog});
-  for (ConsumerQueue& queue : queues) {
-    queue.handle_send({1, 1});
-  }
-  for (ConsumerQueue& queue : queues) {
-    queue.handle_sample(kStart + 2ms, {});
-  }
-  EXPECT_EQ(queues.back().get_stall_timeout(), kInitialStallTimeout);
-}
-
 TEST(StallDetectionTest, AllowsTwiceTheTimeoutForReadingBurst) {
-  ConsumerQueue queue{kStart, {}};
+  ConsumerQueue queue;
   const SocketSample sample{.queue_size = 50'000};
-  queue.handle_send({22, 26'400});
+  record_send(queue, kStart, {22, 26'400});
   queue.handle_sample(kStart + 2ms, sample);
   queue.handle_sample(kStart + 1500ms, sample);
   EXPECT_FALSE(queue.is_stalled(1s));
@@ -143,61 +134,49 @@ TEST(StallDetectionTest, AllowsTwiceTheTimeoutForReadingBurst) {
   EXPECT_TRUE(queue.is_stalled(1s));
 }
 
-TEST(ConsumerQueueTest, DroppedDatagramsProveNoRead) {
-  ConsumerQueue queue{kStart, {}};
+TEST(ConsumerQueueTest, DroppedDatagramsAreNoRead) {
+  ConsumerQueue queue;
+  record_send(queue, kStart, {1, 100});
   queue.handle_sample(kStart, {.queue_size = 832});
-  queue.handle_send({4, 4000});
+  record_send(queue, kStart + 1ms, {4, 4000});
   queue.handle_sample(kStart + 2ms, {.queue_size = 832, .drop_count = 4});
-  EXPECT_EQ(queue.get_read_offset(), 0);
+  EXPECT_EQ(queue.get_unread_time(), kStart);
 }
 
 TEST(ConsumerQueueTest, MeasuresDelayOfSlowReaderButNotOfBusyOne) {
-  ConsumerQueue slow{kStart, {}};
-  ConsumerQueue busy{kStart, {}};
+  ConsumerQueue slow;
+  ConsumerQueue busy;
   for (std::size_t step = 1; step <= 100; ++step) {
-    slow.handle_send({2, 1000});
+    record_send(slow, kStart + (step - 1) * 10ms, {2, 1000});
     slow.handle_sample(kStart + step * 10ms, {.queue_size = step * 1280});
-    busy.handle_send({2, 1000});
+    record_send(busy, kStart + (step - 1) * 10ms, {2, 1000});
     busy.handle_sample(kStart + step * 10ms, {.queue_size = 1280});
   }
   EXPECT_GE(slow.get_delay(), 500ms);
   EXPECT_LE(busy.get_delay(), 10ms);
 }
 
-TEST(ConsumerQueueTest, WorkersMeasureDelayOfSlowReaderButNotOfBusyOne) {
-  const auto measure_delay = [](std::size_t growth_per_step) {
-    const auto backlog = std::make_shared<ConsumerBacklog>();
-    std::array<ConsumerQueue, 2> queues{{{kStart, {}, backlog}, {kStart, {}, backlog}}};
-    for (std::size_t step = 1; step <= 100; ++step) {
-      ConsumerQueue& queue = queues.at(step % 2);
-      queue.prepare_send();
-      queue.handle_send({2, 1000});
-      queue.handle_sample(kStart + step * 10ms, {.queue_size = 1280 + step * growth_per_step});
-    }
-    return queues[0].get_delay();
-  };
-  EXPECT_GE(measure_delay(1280), 500ms);
-  EXPECT_LE(measure_delay(0), 30ms);
+TEST(ConsumerQueueTest, SampleDuringSendOfAnotherWorkerIsNoRead) {
+  ConsumerQueue queue;
+  record_send(queue, kStart, {1, 100});
+  const std::uint64_t ticket = queue.begin_send({10, 10'000});
+  queue.handle_sample(kStart + 1ms, {.queue_size = 23'872});
+  queue.end_send(kStart + 1ms, {10, 10'000}, ticket, true);
+  queue.handle_sample(kStart + 3ms, {.queue_size = 23'872});
+  EXPECT_EQ(queue.get_unread_time(), kStart);
 }
 
-TEST(ConsumerQueueTest, EarlierSendsOfAnotherWorkerProveNoRead) {
-  const auto backlog = std::make_shared<ConsumerBacklog>();
-  ConsumerQueue first{kStart, {}, backlog};
-  ConsumerQueue second{kStart, {}, backlog};
-  // The application reads the datagrams of the first worker, and stops before that of the second.
-  first.prepare_send();
-  first.handle_send({10, 10'000});
-  second.prepare_send();
-  second.handle_send({1, 100});
-  second.handle_sample(kStart + 1ms, {.queue_size = 832});
-  const std::uint64_t end_offset = second.get_write_offset();
-  first.handle_sample(kStart + 2ms, {.queue_size = 832});
-  second.handle_sample(kStart + 3ms, {.queue_size = 832});
-  EXPECT_LT(second.get_read_offset(), end_offset);
+TEST(ConsumerQueueTest, SendInProgressKeepsItsSpaceAcrossSamples) {
+  ConsumerQueue queue;
+  std::ignore = queue.begin_send({10, 12'000});
+  queue.handle_sample(kStart, {.max_queue_size = 40'000});
+  EXPECT_FALSE(queue.has_capacity({10, 12'000}));
 }
 
 TEST(ConsumerQueueTest, NoticesAndOtherSendersCauseNoDelay) {
-  ConsumerQueue queue{kStart, {.queue_size = 832}};
+  ConsumerQueue queue;
+  queue.end_send(kStart, {1, 34}, queue.begin_send({1, 34}), false);
+  queue.handle_sample(kStart, {.queue_size = 832});
   queue.handle_sample(kStart + 1s, {.queue_size = 832});
   EXPECT_EQ(queue.get_delay(), 0s);
 }

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "base/error.h"
 #include "daemon/support.h"
 
 namespace mpdgram::daemon {
@@ -12,9 +13,9 @@ namespace {
 /// Two sets of this many hashed ports have about 30 in common.
 constexpr std::size_t kRobotCount = 1000;
 
-std::vector<Peer> make_robots(const std::string& prefix) {
-  std::vector<Peer> robots(kRobotCount);
-  for (std::size_t index = 0; index < kRobotCount; ++index) {
+std::vector<Peer> make_robots(const std::string& prefix, std::size_t count = kRobotCount) {
+  std::vector<Peer> robots(count);
+  for (std::size_t index = 0; index < count; ++index) {
     robots[index].name = prefix + std::to_string(index);
   }
   return robots;
@@ -22,10 +23,22 @@ std::vector<Peer> make_robots(const std::string& prefix) {
 
 class PortRegistryTest : public FileTest {
  protected:
-  /// Opens and closes the channel of `robot_name`.
-  SocketAddress get_source(PortRegistry& registry, const std::string& robot_name) const {
-    return registry.open_socket(robot_name, config).value().socket.get_local_address();
+  /// Returns the source of the channel of `robot_name`, on a host where `used_ports` are bound.
+  SocketAddress get_source(PortRegistry& registry, const std::string& robot_name,
+                           std::span<const ChannelConfig> channels = {}) const {
+    SocketAddress bound;
+    const auto bind = [&](const SocketAddress& source) -> Result<void> {
+      if (used_ports.contains(source.port)) {
+        return make_error(ErrorCode::address_in_use, "in use");
+      }
+      bound = source;
+      return {};
+    };
+    EXPECT_EQ(get_error(registry.bind_source(robot_name, config, channels, bind)), "");
+    return bound;
   }
+
+  void use_robot_addresses() { config.forward = parse_socket_address("127.0.0.1:6000").value(); }
 
   /// Returns the lines that a registry without saved state saves for `robots`.
   [[nodiscard]] std::set<std::string> list_assignments(const std::vector<Peer>& robots) const {
@@ -38,9 +51,8 @@ class PortRegistryTest : public FileTest {
     return lines;
   }
 
-  io::UdpSocket application =
-      io::UdpSocket::open({.local_address = parse_ip_address("127.0.0.1").value()}).value();
-  ChannelConfig config{.forward = application.get_local_address()};
+  ChannelConfig config{.forward = parse_socket_address("192.0.2.1:6000").value()};
+  std::set<std::uint16_t> used_ports;
 };
 
 TEST_F(PortRegistryTest, NeverGivesPortOfRevokedRobotToAnotherAcrossRestarts) {
@@ -55,6 +67,7 @@ TEST_F(PortRegistryTest, NeverGivesPortOfRevokedRobotToAnotherAcrossRestarts) {
 }
 
 TEST_F(PortRegistryTest, SeparatesEqualRobotNamesOfApplicationsOnDifferentAddresses) {
+  use_robot_addresses();
   PortRegistry registry{get_directory()};
   const SocketAddress first_source = get_source(registry, "robot");
   config.forward->ip[3] = 2;
@@ -62,6 +75,7 @@ TEST_F(PortRegistryTest, SeparatesEqualRobotNamesOfApplicationsOnDifferentAddres
 }
 
 TEST_F(PortRegistryTest, NeverGivesLoopbackAddressToAnotherRobotWithoutSavedState) {
+  use_robot_addresses();
   std::set<SocketAddress> sources;
   for (const std::string prefix : {"before-", "after-"}) {
     PortRegistry registry{get_directory()};
@@ -93,25 +107,26 @@ TEST_F(PortRegistryTest, FirstRobotToConnectCannotTakeAssignedPort) {
 
 TEST_F(PortRegistryTest, ReplacesPortThatAnotherSocketHolds) {
   PortRegistry registry{get_directory()};
-  const ChannelSocket holder = registry.open_socket("r1", config).value();
-  EXPECT_NE(get_source(registry, "r1").port, holder.socket.get_local_address().port);
+  const std::uint16_t port = get_source(registry, "r1").port;
+  used_ports = {port};
+  EXPECT_NE(get_source(registry, "r1").port, port);
+  used_ports.clear();
+  EXPECT_EQ(get_source(registry, "r1").port, port);
 }
 
 TEST_F(PortRegistryTest, NeverBindsPortOfApplication) {
   PortRegistry registry{get_directory()};
   std::array channels{config, config};
   channels[1].forward->port = get_source(registry, "r1").port;
-  EXPECT_NE(registry.open_socket("r1", config, channels).value().socket.get_local_address().port,
-            channels[1].forward->port);
+  EXPECT_NE(get_source(registry, "r1", channels).port, channels[1].forward->port);
 }
 
 TEST_F(PortRegistryTest, EqualNameInAnotherFleetDoesNotDisplaceRobot) {
+  use_robot_addresses();
   PortRegistry registry{get_directory()};
   const SocketAddress expected = get_source(registry, "r1");
-  ChannelConfig other_config = config;
-  ++other_config.forward->port;
-  const auto other_channel = PortRegistry{get_directory()}.open_socket("r1", other_config).value();
-  EXPECT_EQ(get_source(registry, "r1"), expected);
+  ++config.forward->port;
+  EXPECT_NE(get_source(registry, "r1").ip, expected.ip);
 }
 
 TEST_F(PortRegistryTest, KeepsIntactLinesOfDamagedFile) {
@@ -124,18 +139,75 @@ TEST_F(PortRegistryTest, KeepsIntactLinesOfDamagedFile) {
 }
 
 TEST_F(PortRegistryTest, ReusesPortsOfRemovedRobotsWhenFewAreLeft) {
+  PortRegistry registry{get_directory()};
+  for (int generation = 0; generation < 40; ++generation) {
+    const std::vector<Peer> robots = make_robots(fmt::format("g{}-", generation));
+    registry.assign_ports(robots, {&config, 1});
+    std::set<std::uint16_t> ports;
+    for (const Peer& robot : robots) {
+      ports.insert(get_source(registry, robot.name).port);
+    }
+    EXPECT_EQ(ports.size(), kRobotCount);
+  }
+}
+
+TEST_F(PortRegistryTest, RobotsWithOwnAddressesReserveNoPorts) {
+  use_robot_addresses();
+  const std::vector<Peer> robots = make_robots("robot-", 40'000);
+  std::set<SocketAddress> sources;
   {
     PortRegistry registry{get_directory()};
-    for (int generation = 0; generation < 40; ++generation) {
-      registry.assign_ports(make_robots(fmt::format("g{}-", generation)), {&config, 1});
+    registry.assign_ports(robots, {&config, 1});
+    for (const Peer& robot : robots) {
+      sources.insert(get_source(registry, robot.name));
     }
   }
-  std::ifstream file{get_directory() / "channel-ports"};
-  std::size_t count = 0;
-  for (std::string line; std::getline(file, line);) {
-    count += line.starts_with("g39-") ? 1 : 0;
+  EXPECT_EQ(sources.size(), robots.size());
+  EXPECT_FALSE(exists(get_directory() / "channel-ports"));
+}
+
+TEST_F(PortRegistryTest, EnrolledRobotsWithEqualHashesGetDifferentSources) {
+  config.source_network = Ipv4Network{.address = 0x0a400000, .host_mask = 3};
+  const std::vector<Peer> robots = make_robots("robot-");
+  PortRegistry registry{get_directory()};
+  registry.assign_ports(robots, {&config, 1});
+  std::set<SocketAddress> sources;
+  for (const Peer& robot : robots) {
+    sources.insert(get_source(registry, robot.name));
   }
-  EXPECT_EQ(count, kRobotCount);
+  EXPECT_EQ(sources.size(), robots.size());
+}
+
+TEST_F(PortRegistryTest, RobotWithOwnAddressKeepsPortThatEarlierReleaseSaved) {
+  use_robot_addresses();
+  PortRegistry first_registry{get_directory() / "other"};
+  used_ports = {get_source(first_registry, "r1").port};
+  const SocketAddress expected = get_source(first_registry, "r1");
+  used_ports.clear();
+  write_file("channel-ports", fmt::format("r1 0 {}\n", expected.port));
+  PortRegistry registry{get_directory()};
+  EXPECT_EQ(get_source(registry, "r1"), expected);
+}
+
+TEST_F(PortRegistryTest, LeastRecentlyUsedPortChangesOwnerIfNoneIsFree) {
+  std::string text;
+  for (int port = 32768; port <= 65535; ++port) {
+    text += fmt::format("saved-{0} 0 {0}\n", port);
+  }
+  write_file("channel-ports", text);
+  std::map<std::string, std::uint16_t> ports;
+  std::set<std::uint16_t> distinct_ports;
+  {
+    PortRegistry registry{get_directory()};
+    for (const Peer& robot : make_robots("new-")) {
+      distinct_ports.insert(ports[robot.name] = get_source(registry, robot.name).port);
+    }
+  }
+  EXPECT_EQ(distinct_ports.size(), kRobotCount);
+  PortRegistry restarted{get_directory()};
+  for (const auto& [name, port] : ports) {
+    EXPECT_EQ(get_source(restarted, name).port, port);
+  }
 }
 
 }  // namespace

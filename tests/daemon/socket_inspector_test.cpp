@@ -60,20 +60,7 @@ TEST_P(SocketInspectorTest, IgnoresSocketThatIsClosedOrConnectedElsewhere) {
   EXPECT_FALSE(find_socket(peer, destination));
 }
 
-TEST_P(SocketInspectorTest, ListsSocketsOfPortRange) {
-  const std::array sockets{open_socket("127.0.7.8"), open_socket("::"), open_socket("127.0.7.8")};
-  for (const io::UdpSocket& socket : sockets) {
-    const SocketAddress& address = socket.get_local_address();
-    ASSERT_TRUE(find_socket(sockets[0], sockets[0].get_local_address()));
-    const auto listed = inspector->list_sockets({address.port, address.port}).value();
-    EXPECT_EQ(std::ranges::count(listed, address, &ListedSocket::local), 1);
-    EXPECT_TRUE(std::ranges::all_of(
-        listed, [&](const ListedSocket& entry) { return entry.local.port == address.port; }));
-  }
-  EXPECT_GE(inspector->list_sockets({1, UINT16_MAX}).value().size(), sockets.size());
-}
-
-TEST(ProcfsInspectorTest, OmitsBacklogOfHungInstanceUntilItGrows) {
+TEST(ProcfsInspectorTest, ReportsGroupAsEmptyWhileOneMemberIs) {
   const auto inspector = open_procfs_inspector().value();
   io::UdpSocket hung = open_socket("127.0.7.7", {.reuses_port = true});
   const SocketAddress address = hung.get_local_address();
@@ -86,9 +73,11 @@ TEST(ProcfsInspectorTest, OmitsBacklogOfHungInstanceUntilItGrows) {
   for (int count = 0; count < 40; ++count) {
     open_socket("127.0.7.7").send_to(address, to_payload("b"));
   }
-  io::ReceiveBatch storage;
-  std::ignore = replacement.receive(storage);
+  ASSERT_TRUE(io::wait_until_readable(replacement.get_descriptor(), 20s));
   EXPECT_GT(inspector->find_socket(address, address, {}).value().queue_size, 0);
+  io::ReceiveBatch storage{64};
+  std::ignore = replacement.receive(storage);
+  EXPECT_EQ(inspector->find_socket(address, address, {}).value().queue_size, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(DefaultAndProcfs, SocketInspectorTest,

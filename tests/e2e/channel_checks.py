@@ -1,15 +1,47 @@
 """Helpers for the tests of UDP channels."""
 
 import json
-import sys
+import struct
 import time
 from collections import namedtuple
-from pathlib import Path
 
-from daemons import Fleet, wait_until
+from daemons import Fleet, UdpApplication, format_address, wait_until
 from namespaces import Host
 
 ROBOT_ADDRESS = "127.0.0.1:5000"
+RECEIPT_HEADER = struct.Struct(">8sBBHIQQ16s")
+RECEIPT_MAGIC = bytes.fromhex("894d5044c71eb45a")
+
+
+class ReceiptApplication(UdpApplication):
+    """The application of a channel with receipts=true. It sends `receipt_type` for each read."""
+
+    receipt_type = 0
+
+    def receive_datagram(self, timeout_s: float = 0) -> tuple[bytes, str] | None:
+        self.socket.settimeout(timeout_s)
+        try:
+            data, source = self.socket.recvfrom(65536)
+        except (TimeoutError, BlockingIOError):
+            return None
+        magic, version, flags, port, _, _, _, token = RECEIPT_HEADER.unpack_from(data)
+        assert (magic, version) == (RECEIPT_MAGIC, 2)
+        if not flags & 1:
+            self.socket.sendto(bytes([2, self.receipt_type]) + token, (source[0], port))
+        self.history.append(data[RECEIPT_HEADER.size:])
+        return self.history[-1], format_address(source)
+
+
+def open_receipt_application(fleet: Fleet, host: Host | None = None,
+                             ip_address: str = "0.0.0.0") -> ReceiptApplication:
+    """Bind port 6000 of `host`, or without one a free loopback port."""
+    if host is None:
+        application = ReceiptApplication()
+    else:
+        with host.enter_network():
+            application = ReceiptApplication(ip_address, 6000)
+    fleet.enter_context(application.socket)
+    return application
 
 
 def get_drop_count(daemon, reason):
@@ -56,20 +88,6 @@ def open_application(fleet, host, ip_address="0.0.0.0", port=6000):
         return fleet.open_application(ip_address, port)
 
 
-def start_prompt_reader(fleet: Fleet, host: Host) -> Path:
-    """Start an application that has often read a datagram before the daemon sees it queued.
-
-    Returns a file that grows by one byte with each read.
-    """
-    output_path: Path = fleet.directory / "reads"
-    program = ("import socket\nserver = socket.socket(type=socket.SOCK_DGRAM)\n"
-               f"output = open({str(output_path)!r}, 'wb', 0)\n"
-               "server.bind(('127.0.0.1', 6000)); print('bound', flush=True)\n"
-               "while True: server.recv(100); output.write(b'.')")
-    fleet.start_process("reader", *host.prefix, sys.executable, "-c", program).wait_for_log("bound")
-    return output_path
-
-
 class Uplink(namedtuple("Uplink", "client robot gateway")):
     """A robot and its gateway on one host, with `client` on the robot's channel 1."""
 
@@ -95,8 +113,19 @@ class Uplink(namedtuple("Uplink", "client robot gateway")):
             if receiver:
                 receiver.receive_payloads()
         after = wait_until(get_final_counters, "all datagrams have outcomes")
-        assert after["sent"] > before["sent"]
         return after["acknowledged"] - before["acknowledged"]
+
+    def wait_for_outcome(self, outcome: str, receiver: UdpApplication | None = None) -> None:
+        """Send until the robot's counter `outcome` grows."""
+        def get_count() -> int:
+            return int(self.robot.get_status()["datagrams"][outcome])
+
+        def has_grown() -> bool:
+            self.send_datagrams(5, receiver)
+            return get_count() > initial_count
+
+        initial_count = get_count()
+        wait_until(has_grown, f"a datagram is {outcome}")
 
 
 def start_uplink(fleet, host, gateway_fields, *gateway_arguments):

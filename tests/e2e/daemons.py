@@ -169,12 +169,12 @@ class Fleet(ProcessGroup):
         return application
 
     def allocate_address(self, socket_type=socket.SOCK_DGRAM, port_count=1):
-        """Returns "127.0.0.1:PORT" with an even port below the kernel's ephemeral range.
+        """Returns "127.0.0.1:PORT" with an even port below the receipt ports and ephemeral ports.
 
         `port_count` ports from it are free, and reserved among all concurrent tests until `close`.
         """
         while True:
-            first_port = random.SystemRandom().randrange(10000, 32000, 2)
+            first_port = random.SystemRandom().randrange(10000, 28000, 2)
             with contextlib.ExitStack() as locks, contextlib.suppress(OSError):
                 for port in range(first_port, first_port + port_count):
                     lock = locks.enter_context(socket.socket(socket.AF_UNIX))

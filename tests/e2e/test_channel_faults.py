@@ -5,10 +5,10 @@ import time
 import pytest
 
 from channel_checks import get_drop_count, reconcile_logs, send_until_dropped
-from daemons import HEADER, parse_record, send_until_received, wait_for_record
+from daemons import HEADER, parse_record, send_until_received, wait_for_record, wait_until
 
 
-def test_logs_confirm_exactly_what_a_stalled_application_got(fleet, link):
+def test_logs_state_exactly_what_a_stalled_application_got(fleet, link):
     link.send_uplink(b"before")
     send_until_dropped(link.client, link.robot_address, link.gateway, "application_stalled")
     assert "application_stalled" in link.gateway.run_status()
@@ -16,10 +16,11 @@ def test_logs_confirm_exactly_what_a_stalled_application_got(fleet, link):
 
     summary = reconcile_logs(fleet, link.robot, link.gateway)
     link.server.receive_payloads()
-    logged_count = summary["acknowledged"]["confirmed"] + summary["unknown"]["delivered"]
-    unread_count = summary["unknown"]["indeterminate"]  # Not read within 1.25 s.
-    assert logged_count >= 2, "the datagrams before and after the stall were read at once"
-    assert logged_count + unread_count == len(link.server.history)
+    counts = summary["unknown"]
+    assert summary["acknowledged"]["confirmed"] + counts["delivered"] == 0
+    # A datagram is indeterminate if the gateway was paused across its deadline in the send call.
+    assert 0 < counts["forwarded"] <= len(link.server.history)
+    assert counts["forwarded"] + counts["indeterminate"] >= len(link.server.history)
     assert summary["unknown"]["not_delivered"] >= 3
 
 
@@ -42,8 +43,14 @@ def test_commands_for_an_exited_application_are_gaps(fleet, link):
     link.client.socket.close()
     send_until_dropped(link.server, reply_address, link.robot, "port_unreachable")
 
+    def has_gap() -> bool:
+        for _ in range(20):  # The daemon probes the closed port with at most one in 100 ms.
+            link.server.send_datagram(b"dropped", reply_address)
+        return "dropping datagrams" in link.robot.read_log()
+
+    wait_until(has_gap, "the robot withholds a datagram")
     assert link.robot.get_status()["datagrams"]["delivered"] == 0
-    assert reconcile_logs(fleet, link.robot, link.gateway)["unknown"]["not_delivered"] >= 3
+    assert reconcile_logs(fleet, link.robot, link.gateway)["unknown"]["not_delivered"] >= 1
 
 
 def test_second_sender_gets_commands_only_after_the_first_has_exited(fleet, link):
@@ -92,8 +99,7 @@ def test_reply_to_an_address_that_differs_by_port_only_must_name_the_robot(fleet
     assert get_drop_count(gateway, "unidentified_robot") >= 2
 
 
-@pytest.mark.parametrize("is_trusted", [False, True])
-def test_application_on_another_host_moves_replies_and_exits(fleet, network, tmp_path, is_trusted):
+def test_application_on_another_host_moves_replies_and_exits(fleet, network, tmp_path):
     host, application_host, hosts_path = network.gateway, network.robot, tmp_path / "hosts"
     hosts_path.write_text("10.5.0.2 application.test\n")
     host.run_script(
@@ -118,17 +124,14 @@ def test_application_on_another_host_moves_replies_and_exits(fleet, network, tmp
         client = fleet.open_application()
     key, address = fleet.authorize_robot("r1"), "127.0.0.1:5000"
     channel = "--channel=id=1,forward=application.test:6000,source_network=10.64.0.0/10"
-    gateway = fleet.start_gateway(f"{channel},trust_network={str(is_trusted).lower()}",
-                                  prefix=host.prefix)
+    gateway = fleet.start_gateway(channel, prefix=host.prefix)
     robot = fleet.start_robot(key, [gateway], f"--channel=id=1,listen={address}",
                               prefix=host.prefix)
     reply_address = send_until_received(client, address, server, b"before")
-    gateway.wait_for_status(lambda status: status["datagrams"]["delivered"], "a datagram counts")
-    outcome = "acknowledged" if is_trusted else "forwarded"
-    status = robot.wait_for_status(lambda status: status["datagrams"][outcome], outcome)
-    assert (status["datagrams"]["acknowledged"] > 0) == is_trusted
-    if not is_trusted:
-        return
+    status = robot.wait_for_status(
+        lambda status: client.send_datagram(b"before", address) or status["datagrams"]["forwarded"],
+        "a datagram is forwarded")
+    assert status["datagrams"]["acknowledged"] == 0
 
     set_application_address("10.5.0.3")
     hosts_path.write_text("10.5.0.3 application.test\n")
@@ -138,9 +141,6 @@ def test_application_on_another_host_moves_replies_and_exits(fleet, network, tmp
 
     server.socket.close()
     send_until_dropped(client, address, gateway, "port_unreachable")
-    delivered_count = gateway.get_status()["datagrams"]["delivered"]
-    send_until_dropped(client, address, gateway, "unconfirmed")  # ICMP errors are rate-limited.
-    assert gateway.get_status()["datagrams"]["delivered"] == delivered_count
 
 
 def test_name_of_both_loopback_addresses_accepts_bare_replies(fleet, network, tmp_path):

@@ -1,183 +1,168 @@
-"""`delivered` needs proof that a UDP application read the datagram, and a gap that none did."""
+"""`delivered` needs the receipt of a UDP application, and a gap needs proof that none read it."""
 
 import json
-import os
 import signal
 import socket
-import subprocess
-import sys
 import time
 
 import pytest
 
-from channel_checks import (ROBOT_ADDRESS, add_rule, attach_application_host, get_drop_count,
-                            open_application, reconcile_logs, send_until_dropped,
-                            start_prompt_reader, start_uplink)
-from daemons import Fleet, send_until_received, wait_until
+from channel_checks import (RECEIPT_HEADER, ROBOT_ADDRESS, add_rule, attach_application_host,
+                            get_drop_count, open_application, open_receipt_application,
+                            reconcile_logs, send_until_dropped, start_uplink)
+from daemons import Daemon, Fleet, UdpApplication, send_until_received, wait_until
 from namespaces import Network
 
 
-def test_published_container_port_confirms_nothing(fleet, network):
-    host, container = network.gateway, attach_application_host(network)
-    add_rule(host, "nat", "output", "udp dport 6000 dnat ip to 10.5.0.2")
-    open_application(fleet, host)  # A container engine reserves the port with an idle socket.
-    server = open_application(fleet, container)
+def wait_for_delivery(sender: UdpApplication, address: str, receiver: UdpApplication,
+                      daemon: Daemon) -> str:
+    """Send until `daemon` has a `delivered` outcome. Return the source address at `receiver`."""
+    def send_once() -> str | None:
+        source: str = send_until_received(sender, address, receiver, b"to %s" % address.encode())
+        return source if daemon.get_status()["datagrams"]["acknowledged"] else None
 
-    assert start_uplink(fleet, host, "forward=10.5.0.1:6000").send_datagrams(20) == 0
-    assert server.receive_payloads()
-
-
-def test_port_that_is_redirected_to_another_socket_confirms_nothing(fleet, network):
-    host = network.gateway
-    add_rule(host, "nat", "output", "udp dport 6000 redirect to :6001")
-    open_application(fleet, host)
-    server = open_application(fleet, host, port=6001)
-
-    assert start_uplink(fleet, host, "forward=127.0.0.1:6000").send_datagrams(20) == 0
-    assert server.receive_payloads()
+    return str(wait_until(send_once, "a datagram is delivered"))
 
 
-@pytest.mark.parametrize("burst_size", [1, 20])
-@pytest.mark.parametrize("ip_address, hook, action", [
-    ("127.0.0.1", "input", "udp dport set 6001"),
-    ("127.0.0.1", "prerouting", "udp dport set 9"),
-    ("[::1]", "prerouting", "udp dport set 6001"),
+def test_plain_socket_gets_forwarded_datagrams_only(fleet: Fleet, network: Network) -> None:
+    server = open_application(fleet, network.gateway)
+    uplink = start_uplink(fleet, network.gateway, "forward=127.0.0.1:6000")
+    uplink.wait_for_outcome("forwarded", server)
+    assert uplink.robot.get_status()["datagrams"]["acknowledged"] == 0
+
+
+def test_receipts_confirm_both_directions_with_several_workers(fleet: Fleet) -> None:
+    keys = [fleet.authorize_robot(f"robot-{index}") for index in range(4)]
+    server, fields = open_receipt_application(fleet), "receipts=true,lifetime_ms=2000"
+    gateway = fleet.start_gateway("--workers=3",
+                                  f"--channel=id=1,forward={server.address},{fields}")
+    for key in keys:
+        client, address = open_receipt_application(fleet), fleet.allocate_address()
+        robot = fleet.start_robot(key, [gateway], f"--channel=id=1,listen={address},{fields}")
+        reply_address = wait_for_delivery(client, address, server, robot)
+
+        def has_confirmed_reply() -> bool:
+            send_until_received(server, reply_address, client, key.name.encode())
+            return bool(robot.get_status()["channels"]["forwarded"])
+
+        wait_until(has_confirmed_reply, "the robot has a receipt")
+        assert set(client.history) == {key.name.encode()}, "no receipt became a payload"
+
+
+def test_receipts_confirm_both_directions_of_a_takeover(fleet: Fleet) -> None:
+    robot_key, operator_key = fleet.authorize_robot("r1"), fleet.authorize_operator("alice")
+    gateway, fields = fleet.start_gateway(), "receipts=true,lifetime_ms=2000"
+    actuator, console = open_receipt_application(fleet), open_receipt_application(fleet)
+    robot_address, operator_address = fleet.allocate_address(), fleet.allocate_address()
+    robot = fleet.start_robot(
+        robot_key, [gateway],
+        f"--channel=id=1,listen={robot_address},forward={actuator.address},{fields}")
+    operator = fleet.start_operator(
+        operator_key, "r1", [gateway],
+        f"--channel=id=1,listen={operator_address},forward={console.address},{fields}")
+
+    wait_for_delivery(console, operator_address, actuator, operator)
+    wait_for_delivery(actuator, robot_address, console, robot)
+
+
+def test_deadline_is_on_the_documented_clock(fleet: Fleet) -> None:
+    def read_clock_ns() -> int:
+        return (time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) - time.monotonic_ns() +
+                time.clock_gettime_ns(time.CLOCK_BOOTTIME))
+
+    link = fleet.start_link(gateway_fields=",receipts=true", robot_fields=",lifetime_ms=2000")
+    start_ns = read_clock_ns()
+
+    def receive_datagram() -> tuple[bytes, str] | None:
+        link.client.send_datagram(b"payload", link.robot_address)
+        datagram: tuple[bytes, str] | None = link.server.receive_datagram(0.05)
+        return datagram
+
+    data, _ = wait_until(receive_datagram, "a datagram arrives")
+    *_, remaining_us, clock_id, deadline_ns, _ = RECEIPT_HEADER.unpack_from(data)
+    # A pause between the three clock readings moves a bound outwards, or is within the margin.
+    assert start_ns - 60e9 < deadline_ns - 1000 * remaining_us < read_clock_ns() + 1e6
+    with open("/proc/sys/kernel/random/boot_id") as file:
+        assert clock_id == int(file.read().replace("-", "")[16:], 16)
+
+
+def test_reported_expiry_is_a_gap(fleet: Fleet, network: Network) -> None:
+    server = open_receipt_application(fleet, network.gateway)
+    server.receipt_type = 1
+    uplink = start_uplink(fleet, network.gateway, "forward=127.0.0.1:6000,receipts=true")
+    uplink.wait_for_outcome("unknown", server)
+    expired_count = get_drop_count(uplink.gateway, "application_expired")
+
+    summary = reconcile_logs(fleet, uplink.robot, uplink.gateway)
+    assert summary["unknown"]["not_delivered"] >= expired_count > 0
+    assert summary["acknowledged"]["confirmed"] + summary["unknown"]["delivered"] == 0
+
+
+@pytest.mark.parametrize("forward, is_published", [("10.5.0.2", False), ("10.5.0.1", True)])
+def test_receipts_of_another_host_or_a_container_confirm(fleet: Fleet, network: Network,
+                                                         forward: str, is_published: bool) -> None:
+    host, application_host = network.gateway, attach_application_host(network)
+    if is_published:
+        add_rule(host, "nat", "output", "udp dport 6000 dnat ip to 10.5.0.2")
+        open_application(fleet, host)  # A container engine reserves the port with an idle socket.
+    server = open_receipt_application(fleet, application_host)
+    uplink = start_uplink(fleet, host, f"forward={forward}:6000,receipts=true")
+    uplink.wait_for_outcome("acknowledged", server)
+
+
+@pytest.mark.parametrize("ip_address, chain_type, hook, action", [
+    ("127.0.0.1", "nat", "output", "redirect to :6001"),
+    ("127.0.0.1", "filter", "input", "udp dport set 6001"),
+    ("127.0.0.1", "filter", "prerouting", "udp dport set 9"),
+    ("[::1]", "filter", "prerouting", "udp dport set 6001"),
+    ("127.0.0.1", "filter", "input", "drop"),
+    ("[::1]", "filter", "input", "drop"),
 ])
-def test_datagrams_that_a_rule_diverts_behind_loopback_are_not_delivered(
-        fleet: Fleet, network: Network, ip_address: str, hook: str, action: str,
-        burst_size: int) -> None:
+def test_datagrams_that_a_rule_diverts_or_discards_are_not_delivered(
+        fleet: Fleet, network: Network, ip_address: str, chain_type: str, hook: str,
+        action: str) -> None:
     host = network.gateway
-    add_rule(host, "filter", hook, f"udp dport 6000 {action}")
-    server = open_application(fleet, host, "::")
+    add_rule(host, chain_type, hook, f"udp dport 6000 {action}")
+    server = open_receipt_application(fleet, host, "::")
     open_application(fleet, host, "::", port=6001)
-    uplink = start_uplink(fleet, host, f"forward={ip_address}:6000")
-    assert uplink.send_datagrams(20 * burst_size, server, burst_size) == 0
+    uplink = start_uplink(fleet, host, f"forward={ip_address}:6000,receipts=true")
+    uplink.wait_for_outcome("unknown", server)
+    assert uplink.robot.get_status()["datagrams"]["acknowledged"] == 0
 
     host.run_script("nft delete table inet test")
-    wait_until(lambda: uplink.send_datagrams(20, server) >= 15, "datagrams are delivered again")
+    uplink.wait_for_outcome("acknowledged", server)
 
 
-def test_datagrams_that_no_member_of_a_group_has_received_are_not_delivered(
-        fleet: Fleet, network: Network) -> None:
+def test_rare_discards_at_a_high_rate_are_not_delivered(fleet: Fleet, network: Network) -> None:
     host = network.gateway
-    add_rule(host, "filter", "input", "udp dport 6000 udp dport set 6001")
-    open_application(fleet, host, port=6001)
-    with host.enter_network():
-        first_member, second_member = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
-    with first_member, second_member:
-        for member in (first_member, second_member):
-            member.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
-            member.bind(("127.0.0.1", 6000))
-        assert start_uplink(fleet, host, "forward=127.0.0.1:6000").send_datagrams(20) == 0
+    add_rule(host, "filter", "input", "udp dport 6000 numgen inc mod 50 49 drop")
+    server = open_receipt_application(fleet, host)
+    uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000,receipts=true")
+    uplink.send_datagrams(2000, server, burst_size=20)
+    uplink.wait_for_outcome("acknowledged", server)
+
+    assert uplink.robot.get_status()["datagrams"]["acknowledged"] <= len(server.history)
 
 
 @pytest.mark.parametrize("ip_address", ["10.5.0.1", "[fd00:5::1]"])
-@pytest.mark.parametrize("device", ["lan", "carrier0"])
-def test_socket_on_a_device_confirms_what_it_reads(fleet: Fleet, network: Network, ip_address: str,
-                                                   device: str) -> None:
+def test_stall_of_a_socket_on_a_device_is_detected(fleet: Fleet, network: Network,
+                                                   ip_address: str) -> None:
     host = network.gateway
     attach_application_host(network)
     host.run_script("ip address add fd00:5::1/64 dev lan nodad")
     server = open_application(fleet, host, "::")
-    server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, device.encode())
+    server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lan")
     uplink = start_uplink(fleet, host, f"forward={ip_address}:6000")
 
-    assert (uplink.send_datagrams(20, server) > 0) == (device == "lan")
-    assert bool(server.history) == (device == "lan")
-
-
-def test_address_of_another_host_that_can_be_bound_confirms_nothing(fleet, network):
-    host = network.gateway
-    host.run_script("echo 1 > /proc/sys/net/ipv6/ip_nonlocal_bind")
-    server = open_application(fleet, host, "::")
-    uplink = start_uplink(fleet, host, "forward=[2001:db8:c0::2]:6000")
-
-    assert uplink.send_datagrams(40, server) == 0
-    assert server.history == []
-
-
-def test_multicast_group_without_member_confirms_nothing(fleet, network):
-    host = network.gateway
-    attach_application_host(network)
-    host.run_script("ip route add 224.0.0.0/4 dev lan")
-    server = open_application(fleet, host)
-
-    assert start_uplink(fleet, host, "forward=239.1.1.1:6000").send_datagrams(20, server) == 0
-    assert server.history == []
-
-
-@pytest.mark.parametrize("ip_address", ["127.0.0.1", "[::1]", "192.0.2.1"])
-def test_datagrams_that_the_firewall_discards_are_not_delivered(fleet, network, ip_address):
-    host = network.gateway
-    server = open_application(fleet, host, "::")
-    uplink = start_uplink(fleet, host, f"forward={ip_address}:6000")
-    assert uplink.send_datagrams(20, server) >= 15
-
-    add_rule(host, "filter", "input", "udp dport 6000 drop")
-    assert uplink.send_datagrams(20, server) == 0
-
-    host.run_script("nft delete table inet test")
-    assert uplink.send_datagrams(40, server) >= 15
-
-
-def test_firewall_that_discards_some_datagrams_confirms_only_the_others(fleet, network):
-    host = network.gateway
-    add_rule(host, "filter", "input", "udp dport 6000 numgen inc mod 4 3 drop")
-    server = open_application(fleet, host)
-
-    delivered_count = start_uplink(fleet, host, "forward=127.0.0.1:6000").send_datagrams(6, server)
-    assert 0 < delivered_count <= len(server.history) < 6
-
-
-@pytest.mark.parametrize("action", ["drop", "udp dport set 6001"])
-def test_rare_losses_at_a_high_rate_are_not_delivered(fleet: Fleet, network: Network,
-                                                      action: str) -> None:
-    host = network.gateway
-    add_rule(host, "filter", "input" if action == "drop" else "output",
-             f"udp dport 6000 numgen inc mod 50 49 {action}")
-    open_application(fleet, host, port=6001)
-    server = open_application(fleet, host)
-    uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
-
-    delivered_count = uplink.send_datagrams(2000, server, burst_size=20)
-    assert 0 < delivered_count <= len(server.history) < 2000
-
-
-def test_other_discarded_packets_do_not_count_as_missed(fleet: Fleet, network: Network) -> None:
-    host = network.gateway
-    add_rule(host, "filter", "input", "udp dport 9 drop")
-    start_prompt_reader(fleet, host)
-    uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
-    program = ("import socket, time\nsender = socket.socket(type=socket.SOCK_DGRAM)\n"
-               "while True: sender.sendto(b'', ('127.0.0.1', 9)); time.sleep(0.0002)")
-    fleet.start_process("scanner", *host.prefix, sys.executable, "-c", program)
-
-    assert uplink.send_datagrams(1000, burst_size=5) > 0
-    assert get_drop_count(uplink.gateway, "unconfirmed") == 0
-
-
-def test_datagrams_that_loopback_steers_to_another_core_are_delivered(fleet: Fleet,
-                                                                      network: Network) -> None:
-    host, cores = network.gateway, sorted(os.sched_getaffinity(0))
-    mask = ",".join(f"{(1 << cores[0]) >> shift & 0xffffffff:x}"
-                    for shift in range(cores[0] // 32 * 32, -1, -32))
-    script = f"mount -t sysfs sysfs /sys && echo {mask} > /sys/class/net/lo/queues/rx-0/rps_cpus"
-    if subprocess.run([*host.prefix, "sh", "-c", script]).returncode:
-        pytest.skip("enabling RPS needs CAP_NET_ADMIN in the initial user namespace")
-    start_prompt_reader(fleet, host)
-    uplink = start_uplink(fleet, host, "forward=127.0.0.1:6000")
-
-    assert uplink.send_datagrams(1000, burst_size=5) > 0
-    assert get_drop_count(uplink.gateway, "unconfirmed") == 0
+    send_until_dropped(uplink.client, ROBOT_ADDRESS, uplink.gateway, "application_stalled")
 
 
 def test_oversized_message_does_not_affect_other_outcomes(fleet, network):
-    server = open_application(fleet, attach_application_host(network))
-    uplink = start_uplink(fleet, network.gateway,
-                          "forward=10.5.0.2:6000,trust_network=true,header=true")
+    server = open_receipt_application(fleet, attach_application_host(network))
+    uplink = start_uplink(fleet, network.gateway, "forward=10.5.0.2:6000,receipts=true")
     send_until_dropped(uplink.client, ROBOT_ADDRESS, uplink.gateway, "socket_error", bytes(65490))
 
-    assert uplink.send_datagrams(10, server) == 10
+    uplink.wait_for_outcome("acknowledged", server)
 
 
 def test_partly_sent_batch_is_not_sent_again(fleet, network):
@@ -209,13 +194,13 @@ def test_exit_behind_nat_logs_no_gap_for_read_datagram(fleet, network):
     add_rule(host, "nat", "output", "udp dport 6000 dnat ip to 10.5.0.2")
     server = open_application(fleet, container)
     client, robot, gateway = start_uplink(fleet, host, "forward=10.5.0.1:6000")
-    client.send_datagram(b"read", ROBOT_ADDRESS)
-    assert server.receive_datagram(30)
+    send_until_received(client, ROBOT_ADDRESS, server, b"read")
+    server.receive_payloads()
     server.socket.close()
-    client.send_datagram(b"rejected", ROBOT_ADDRESS)
-    wait_until(lambda: get_drop_count(gateway, "port_unreachable"), "the ICMP error counts")
+    send_until_dropped(client, ROBOT_ADDRESS, gateway, "port_unreachable")
 
-    assert reconcile_logs(fleet, robot, gateway)["unknown"]["not_delivered"] <= 1
+    counts = reconcile_logs(fleet, robot, gateway)["unknown"]
+    assert sum(counts.values()) - counts["not_delivered"] >= len(server.history)
 
 
 def test_second_signal_logs_no_gap_for_datagram_in_the_socket(fleet):

@@ -18,7 +18,6 @@ def has_problem(status, text):
 @pytest.mark.parametrize("is_state_lost", [False, True])
 def test_killed_gateway_resets_robot_and_keeps_its_reply_port(link, is_state_lost):
     reply_address = link.send_uplink(b"before")
-    wait_until((link.gateway.state_directory / "channel-ports").exists, "the ports are saved")
 
     link.gateway.stop(signal.SIGKILL)
     if is_state_lost:
@@ -76,7 +75,10 @@ def test_full_standard_error_does_not_change_exit_status(fleet):
     assert exit_status == fleet.run_command(*command[1:]).returncode > 0
 
 
-def test_stalled_write_does_not_delay_revocation_or_status(fleet, link):
+def test_stalled_write_does_not_delay_revocation_or_status(fleet):
+    # Robots reserve ports only on a channel where they share an IP address.
+    channel = f"--channel=id=2,forward={fleet.open_application('::1').address}"
+    link = fleet.start_link(gateway_arguments=[channel])
     ports_path = link.gateway.state_directory / "channel-ports"
     wait_until(ports_path.exists, "the ports are saved")
     os.mkfifo(ports_path.with_suffix(".new"))  # Without a reader, the next write blocks in open.
@@ -110,7 +112,7 @@ def test_gateway_starts_and_delivers_on_full_disk(fleet):
     gateway.wait_for_log("No space left on device")
     send_until_received(client, address, server, b"second")
     status = robot.wait_for_status(lambda status: status["datagrams"]["unknown"], "an outcome")
-    assert status["datagrams"]["acknowledged"] == 0
+    assert status["datagrams"]["acknowledged"] + status["datagrams"]["forwarded"] == 0
 
 
 def test_changed_robots_file_admits_and_revokes_without_signal(fleet, link):

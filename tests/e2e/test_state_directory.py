@@ -8,7 +8,8 @@ from typing import Any
 
 import pytest
 
-from daemons import wait_for_record, wait_until
+from channel_checks import open_receipt_application
+from daemons import Fleet, Link, wait_for_record, wait_until
 
 
 @pytest.fixture(params=["0.1.0", "0.2.0", "0.4.0"])
@@ -29,6 +30,16 @@ def run_reconcile(fleet, *paths, expected_status=0):
     result = fleet.run_command("reconcile", *paths)
     assert result.returncode == expected_status, result.stderr
     return json.loads(result.stdout)
+
+
+@pytest.fixture
+def link(fleet: Fleet) -> Link:
+    """A link whose server sends receipts, which the outcome `delivered` needs."""
+    key, address = fleet.authorize_robot("r1"), fleet.allocate_address()
+    server = open_receipt_application(fleet)
+    gateway = fleet.start_gateway(f"--channel=id=1,forward={server.address},receipts=true")
+    robot = fleet.start_robot(key, [gateway], f"--channel=id=1,listen={address},lifetime_ms=2000")
+    return Link(fleet.open_application(), address, robot, [gateway], server)
 
 
 def send_until_acknowledged(link):

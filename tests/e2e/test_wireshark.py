@@ -6,6 +6,7 @@ import struct
 import pytest
 
 from commands import run_command
+from channel_checks import open_receipt_application
 from daemons import TIMEOUT_S, send_until_received
 
 REQUEST, RESPONSE, DATA, ACK, CLOSE, RESET, SYNC, SYNC_ACK = "0", "1", "2", "3", "6", "7", "8", "9"
@@ -55,8 +56,8 @@ def capture(fleet, tmp_path):
     """(path, gateway port) of a robot's capture of a whole connection with two subflows."""
     path = tmp_path / "robot.pcap"
     key = fleet.authorize_robot("robot")
-    client, server = fleet.open_application(), fleet.open_application()
-    gateway = fleet.start_gateway("--channel", f"id=7,forward={server.address}")
+    client, server = fleet.open_application(), open_receipt_application(fleet)
+    gateway = fleet.start_gateway("--channel", f"id=7,forward={server.address},receipts=true")
     ingress = fleet.allocate_address()
     robot = fleet.start_robot(
         key, [gateway], "--capture", path, "--channel", f"id=7,listen={ingress},lifetime_ms=1000",
@@ -69,6 +70,9 @@ def capture(fleet, tmp_path):
     for index in range(20):
         source = send_until_received(client, ingress, server, b"confidential %d" % index)
         send_until_received(server, source, client, b"reply %d" % index)
+    for daemon in (robot, gateway):
+        daemon.wait_for_status(lambda status: status["datagrams"]["acknowledged"] +
+                               status["datagrams"]["forwarded"], "an outcome is reported")
     assert robot.stop() == 0
     return path, gateway.address.rsplit(":", 1)[1]
 
@@ -107,7 +111,8 @@ def test_tshark_dccp_dissector_accepts_capture(capture, tmp_path):
 def test_lua_dissector_decodes_capture(capture, dissector_path):
     path, port = capture
     names = "mp_seq.number datagram.channel datagram.lifetime path.name path.priority".split()
-    present_names = "mp_key mp_join mp_hmac mp_close handshake feedback progress delivery".split()
+    present_names = "mp_key mp_join mp_hmac mp_close handshake feedback progress".split()
+    present_names += ["delivery", "forwarding"]
     fields = [f"mpdgram.{name}" for name in names + present_names]
     packets = read_capture(path, dissector_path, ["udp.dstport", "_ws.expert.message", *fields])
 

@@ -348,6 +348,24 @@ TEST_F(SoleRobotTest, FollowsApplicationToUnusedGatewayAndBack) {
   EXPECT_EQ(run_with_applications(true, false), 2U);
 }
 
+TEST_F(SoleRobotTest, LeavesGatewayThatForwardsOnlyIfDestinationIsUnreachable) {
+  const ChannelSet channels = ChannelSet{}.set(0);
+  TestGateway& first = fleet.gateways[first_index];
+  first.unread_channels = {0};
+  first.unread_disposition = Disposition::forwarded;
+  for (const bool is_unreachable : {false, true}) {
+    for (int step = 0; step < 20; ++step) {
+      first.get_core().set_readiness(fleet.get_time(),
+                                     is_unreachable ? ChannelReadiness{channels, {}, channels}
+                                                    : ChannelReadiness{channels, channels});
+      fleet.gateways[1 - first_index].get_core().set_readiness(fleet.get_time(),
+                                                               {channels, channels});
+      fleet.run_for(250ms);
+    }
+    EXPECT_EQ(fleet.robots[0].get_gateway_index() != first_index, is_unreachable);
+  }
+}
+
 TEST_F(SoleRobotTest, FindsFirstRepairedGatewayAfterLongCommonFault) {
   for (int step = 0; step < 8; ++step) {
     EXPECT_EQ(run_with_applications(false, false), 0U);

@@ -276,7 +276,7 @@ std::optional<Datagram> TestFleet::read_datagram(TestNode& node) {
     const bool is_read = !node.unread_channels.contains(taken->datagram.channel);
     (void)node.core->release_datagram(taken->id, is_read ? ReadResult::read : ReadResult::missed);
     (void)node.core->settle_datagram(taken->id,
-                                     is_read ? Disposition::delivered : Disposition::dropped);
+                                     is_read ? Disposition::delivered : node.unread_disposition);
     if (is_read) {
       return taken->datagram;
     }

@@ -52,6 +52,8 @@ struct TestNode {
   std::vector<LogBatch> log_batches;
   std::size_t offered_count = 0;
   bool is_reading = true;
+  /// What becomes of a datagram on `unread_channels`.
+  Disposition unread_disposition = Disposition::dropped;
   std::set<ChannelId> unread_channels;   ///< Their datagrams are taken and dropped.
   std::set<ChannelId> stalled_channels;  ///< Likewise, but dropped only at their deadlines.
   /// Whether log commits succeed. If empty, they never complete.

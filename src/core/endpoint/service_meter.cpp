@@ -91,7 +91,7 @@ void ServiceMeter::record_disposition(ChannelId channel, Disposition disposition
   const wire::ServiceSet service = wire::get_channel_service(channel);
   seen_ |= service;
   if (is_success(disposition)) {
-    delivered_ |= service;
+    (disposition == Disposition::delivered ? delivered_ : forwarded_) |= service;
   } else if (disposition != Disposition::relayed) {
     missed_ |= service;
   }
@@ -101,7 +101,7 @@ void ServiceMeter::update_counts(TimePoint now, const connection::Transfer& tran
                                  Conditions conditions, ServiceCounts& counts) {
   update_time_ = now + kInterval;
   counts_ = &counts;
-  update_channels(now);
+  update_channels(now, conditions.unreachable_services);
   standing_.used |= wire::kLogService;
   (conditions.is_log_failing ? standing_.failing : standing_.working) |= wire::kLogService;
 
@@ -125,9 +125,11 @@ void ServiceMeter::update_counts(TimePoint now, const connection::Transfer& tran
   publish_standing(visible);
 }
 
-void ServiceMeter::update_channels(TimePoint now) {
+void ServiceMeter::update_channels(TimePoint now, wire::ServiceSet unreachable) {
   const wire::ServiceSet seen = std::exchange(seen_, 0);
-  const wire::ServiceSet failing = std::exchange(missed_, 0) & ~std::exchange(delivered_, 0);
+  const wire::ServiceSet forwarded = std::exchange(forwarded_, 0);
+  const wire::ServiceSet failing = (std::exchange(missed_, 0) | forwarded) &
+                                   ~(std::exchange(delivered_, 0) | (forwarded & ~unreachable));
   recent_ |= seen;
   standing_.used = (standing_.used & wire::kChannelServices) | seen;
   if (now >= expiry_time_) {

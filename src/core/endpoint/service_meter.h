@@ -33,7 +33,8 @@ class ServiceMeter {
     bool is_log_failing = false;
     /// If true, the receiver may be an operator, so a delivery says nothing about applications.
     bool is_driven = false;
-    wire::ServiceSet failing_services = 0;  ///< Of the gateway.
+    wire::ServiceSet failing_services = 0;      ///< Of the gateway.
+    wire::ServiceSet unreachable_services = 0;  ///< See ChannelReadiness.
   };
 
   /// Counts a datagram that has left the receive buffer in time.
@@ -82,7 +83,7 @@ class ServiceMeter {
     double fast_lost_count_ = 0;
   };
 
-  void update_channels(TimePoint now);
+  void update_channels(TimePoint now, wire::ServiceSet unreachable);
   void publish_standing(const Standing& standing);
 
   TimePoint update_time_ = TimePoint::min();
@@ -90,6 +91,7 @@ class ServiceMeter {
   /// The channels of the current interval, by the fate of their datagrams.
   wire::ServiceSet seen_ = 0;
   wire::ServiceSet delivered_ = 0;
+  wire::ServiceSet forwarded_ = 0;
   wire::ServiceSet missed_ = 0;
   /// A channel that is not in `recent_` at `expiry_time_` is no longer in use.
   wire::ServiceSet recent_ = 0;

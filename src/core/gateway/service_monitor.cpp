@@ -59,7 +59,7 @@ void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
   endpoint::ServiceMeter& meter = session.get_service_meter();
   connection::Connection& connection = session.get_connection();
   meter.update_counts(now, connection.get_transfer(),
-                      {is_log_failing, session.is_driven(), failing_}, counts_);
+                      {is_log_failing, session.is_driven(), failing_, unreachable_}, counts_);
   update_states(now);
 
   const endpoint::ServiceMeter::Standing& standing = meter.get_standing();
@@ -78,6 +78,7 @@ void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
 void ServiceMonitor::set_readiness(TimePoint now, const ChannelReadiness& readiness) {
   expected_ |= make_service_set(readiness.expected);
   ready_ = make_service_set(readiness.ready);
+  unreachable_ = make_service_set(readiness.unreachable);
   if (first_readiness_time_.load() == kNever) {
     first_readiness_time_ = now;
   }

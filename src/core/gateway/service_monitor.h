@@ -45,6 +45,7 @@ class ServiceMonitor {
 
   endpoint::ServiceCounts counts_;
   std::atomic<wire::ServiceSet> ready_ = 0;
+  std::atomic<wire::ServiceSet> unreachable_ = 0;
   /// kNever in a gateway on the library, which does not call set_readiness.
   std::atomic<TimePoint> first_readiness_time_ = kNever;
   /// The channels that have ever been meant for an application that reads every robot.

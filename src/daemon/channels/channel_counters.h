@@ -22,16 +22,17 @@ enum class ChannelDropReason : std::uint8_t {
   relay_refused,         ///< At an operator: the gateway or the robot has reported the drop.
   application_stalled,   ///< The application has stopped reading, or is falling behind.
   application_overflow,  ///< The application's receive buffer was full.
-  unconfirmed,           ///< Sent to the application, which may not have read it.
+  unconfirmed,           ///< Sent, but possibly late, or without a receipt in time.
   frame_refused,         ///< The start of the datagram's frame was refused.
   unidentified_robot,    ///< Neither the address nor the header of a reply identifies the robot.
+  application_expired,   ///< A receipt reports that the application discarded it as expired.
 };
 
 inline constexpr auto kChannelDropReasonNames = std::to_array<std::string_view>(
     {"expired", "unconfigured_channel", "no_destination", "port_unreachable", "socket_error",
      "receive_overflow", "not_lease_holder", "relay_overflow", "relay_refused",
      "application_stalled", "application_overflow", "unconfirmed", "frame_refused",
-     "unidentified_robot"});
+     "unidentified_robot", "application_expired"});
 
 [[nodiscard]] constexpr std::string_view to_string(ChannelDropReason reason) {
   return kChannelDropReasonNames[static_cast<std::size_t>(reason)];
@@ -39,7 +40,7 @@ inline constexpr auto kChannelDropReasonNames = std::to_array<std::string_view>(
 
 struct ChannelCounters {
   std::uint64_t received = 0;   ///< Read from applications.
-  std::uint64_t forwarded = 0;  ///< Sent to applications.
+  std::uint64_t forwarded = 0;  ///< Sent to applications in time, and confirmed if with receipts.
   std::array<std::uint64_t, kChannelDropReasonNames.size()> dropped{};
 
   void count_drops(ChannelDropReason reason, std::uint64_t count = 1) {

@@ -61,21 +61,27 @@ std::optional<Payload> strip_header(Payload datagram, ChannelId channel, std::st
 }
 
 Payload HeaderEncoder::encode_record(const HeaderRecord& record, ChannelId channel,
-                                     std::string_view peer_name) {
+                                     std::string_view peer_name,
+                                     const std::optional<receipts::Header>& prefix) {
   const std::string_view name = peer_name.substr(0, kMaxHeaderNameSize);
   std::vector<std::byte>& buffer = buffers_[record_count_++ % buffers_.size()];
-  buffer.resize(kFixedHeaderSize + name.size() + record.payload.size());
+  buffer.resize(sizeof(*prefix) + kFixedHeaderSize + name.size() + record.payload.size());
   wire::ByteWriter writer{buffer};
-  writer.write_bytes(encode_prefix(record.type, channel, name));
-  writer.write_integer<4>(
-      std::min<std::uint64_t>(record.count, std::numeric_limits<std::uint32_t>::max()));
-  writer.write_integer<8>(record.epoch);
-  writer.write_integer<8>(record.sequence);
-  writer.write_integer<4>(std::chrono::ceil<microseconds>(record.age_bound).count());
-  writer.write_integer<4>(std::chrono::floor<microseconds>(record.remaining_lifetime).count());
-  writer.write_bytes(std::as_bytes(std::span{name}));
+  if (prefix) {
+    writer.write_bytes(std::as_bytes(std::span{&*prefix, 1}));
+  }
+  if (!prefix || (prefix->flags & receipts::Header::kHasVersion1Header) != 0) {
+    writer.write_bytes(encode_prefix(record.type, channel, name));
+    writer.write_integer<4>(
+        std::min<std::uint64_t>(record.count, std::numeric_limits<std::uint32_t>::max()));
+    writer.write_integer<8>(record.epoch);
+    writer.write_integer<8>(record.sequence);
+    writer.write_integer<4>(std::chrono::ceil<microseconds>(record.age_bound).count());
+    writer.write_integer<4>(std::chrono::floor<microseconds>(record.remaining_lifetime).count());
+    writer.write_bytes(std::as_bytes(std::span{name}));
+  }
   writer.write_bytes(record.payload);
-  return buffer;
+  return std::span{buffer}.first(writer.get_size());
 }
 
 }  // namespace mpdgram::daemon

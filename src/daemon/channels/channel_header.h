@@ -1,13 +1,14 @@
 #pragma once
 
-// The optional header of the UDP datagrams to an application. docs/guide/channels.md has the
-// layout.
+// The optional headers of the UDP datagrams to an application. docs/reference/channel-formats.md
+// has the layouts.
 
 #include <array>
 #include <optional>
 #include <string_view>
 #include <vector>
 
+#include "base/receipt_format.h"
 #include "daemon/channels/delivery.h"
 #include "runtime/io/udp_socket.h"
 
@@ -29,7 +30,7 @@ struct HeaderRecord {
   RecordType type = RecordType::datagram;
   std::uint64_t count = 0;
   Epoch epoch = 0;
-  SequenceNumber sequence = 0;
+  SequenceNumber sequence = 0;  ///< For `refused`, the sum of all counts with that reason.
   Duration age_bound{};
   Duration remaining_lifetime{};
   Payload payload;
@@ -47,8 +48,10 @@ struct HeaderRecord {
 class HeaderEncoder {
  public:
   /// Returns the header and the payload. The latest io::kMaxSegmentCount results are valid.
+  /// With `prefix`, its flags decide whether the version 1 header follows it.
   [[nodiscard]] Payload encode_record(const HeaderRecord& record, ChannelId channel,
-                                      std::string_view peer_name);
+                                      std::string_view peer_name,
+                                      const std::optional<receipts::Header>& prefix = std::nullopt);
 
  private:
   std::array<std::vector<std::byte>, io::kMaxSegmentCount> buffers_;

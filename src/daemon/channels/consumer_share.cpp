@@ -1,6 +1,7 @@
 #include "daemon/channels/consumer_share.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace mpdgram::daemon {
 namespace {
@@ -14,44 +15,41 @@ constexpr std::size_t kMaxBurstSize = 512'000;
 /// It lasts twice as long if it is needed again within the first of these times.
 constexpr Duration kMinWindowDuration = 2s;
 constexpr Duration kMaxWindowDuration = 64s;
+/// Over about the latest kLossHistoryCount datagrams.
+constexpr double kOverflowLossRatio = 0.15;
+constexpr double kLossHistoryCount = 256;
+
+std::size_t estimate_charge(const SendSize& size) {
+  return size.byte_count + kDatagramOverhead * size.datagram_count;
+}
 
 }  // namespace
 
-ConsumerShare::ConsumerShare(std::shared_ptr<ConsumerBacklog> backlog)
-    : backlog_(std::move(backlog)) {
-  ++backlog_->flow_count;
+ConsumerShare::ConsumerShare(std::shared_ptr<Consumer> consumer) : consumer_(std::move(consumer)) {
+  ++consumer_->flow_count;
 }
 
 ConsumerShare::~ConsumerShare() {
   set_unread_size(0);
-  --backlog_->flow_count;
+  --consumer_->flow_count;
 }
 
-std::optional<ChannelDropReason> ConsumerShare::check_send(TimePoint now,
-                                                           const ConsumerQueue& queue,
-                                                           Duration min_timeout) {
-  const bool is_stalled = queue.is_stalled(min_timeout);
-  const bool needs_window = unread_size_ > kMaxBurstSize
-                                ? queue.is_overloaded() || queue.is_growing()
-                                : queue.is_overloaded() && is_stalled;
-  if (has_exceeded_mean_ && needs_window) {
-    start_window(now);
-  }
-  if (is_stalled) {
-    return ChannelDropReason::application_stalled;
-  }
+bool ConsumerShare::allow_send(TimePoint now, bool is_nearly_full) {
   if (now < window_expiry_ && unread_size_ >= window_size_) {
     if (window_size_ > kMinWindowSize) {  // Prompt reads have opened it, so it regulates the flow.
       window_expiry_ = now + window_duration_;
     }
-    return ChannelDropReason::application_overflow;
+    return false;
   }
-  return queue.is_nearly_full() && backlog_->flow_count > 1 && exceeds_mean()
-             ? std::optional{ChannelDropReason::application_overflow}
-             : std::nullopt;
+  return !is_nearly_full || !has_other_flows() || !exceeds_mean();
 }
 
+bool ConsumerShare::exceeds_burst() const { return unread_size_ > kMaxBurstSize; }
+
 void ConsumerShare::start_window(TimePoint now) {
+  if (!has_exceeded_mean_) {
+    return;
+  }
   if (now >= window_expiry_ + kMinWindowDuration) {
     window_duration_ = kMinWindowDuration;
   } else if (now >= window_expiry_) {
@@ -61,35 +59,43 @@ void ConsumerShare::start_window(TimePoint now) {
   window_expiry_ = now + window_duration_;
 }
 
-void ConsumerShare::add_datagram(std::size_t payload_size) {
-  set_unread_size(unread_size_ + payload_size + kDatagramOverhead);
+void ConsumerShare::add_losses(TimePoint now, std::size_t lost_count) {
+  const auto count = static_cast<double>(lost_count);
+  loss_ratio_ += (count - (count + 1) * loss_ratio_) / (kLossHistoryCount + count);
+  has_overflow_ = loss_ratio_ > kOverflowLossRatio || (has_overflow_ && now < window_expiry_);
+  if (has_overflow_ && lost_count > 0 && has_other_flows()) {
+    start_window(now);
+  }
+}
+
+void ConsumerShare::add_datagrams(const SendSize& size) {
+  set_unread_size(unread_size_ + estimate_charge(size));
   has_exceeded_mean_ = exceeds_mean();
 }
 
-void ConsumerShare::remove_datagram(const ConsumerQueue& queue, std::size_t payload_size,
-                                    Duration wait) {
-  const std::size_t size = std::min(payload_size + kDatagramOverhead, unread_size_);
-  if (wait >= queue.get_stall_timeout() * 2 / 5) {
-    window_size_ = std::max(window_size_, kMinWindowSize + size / 2) - size / 2;
+void ConsumerShare::remove_datagrams(const SendSize& size, bool is_prompt) {
+  const std::size_t charge = std::min(estimate_charge(size), unread_size_);
+  if (!is_prompt) {
+    window_size_ = std::max(window_size_, kMinWindowSize + charge / 2) - charge / 2;
   } else if (window_size_ < std::max(kMaxBurstSize, 2 * unread_size_)) {
-    window_size_ += size / 2;
+    window_size_ += charge / (has_overflow_ ? 16 : 2);
   }
-  set_unread_size(unread_size_ - size);
+  set_unread_size(unread_size_ - charge);
 }
 
 bool ConsumerShare::exceeds_mean() const {
   // A flow with sparse traffic needs its share although it usually has nothing unread.
-  const std::size_t flow_count = std::max<std::size_t>(backlog_->unread_flow_count, 2);
-  return unread_size_ * flow_count > backlog_->unread_size;
+  const std::size_t flow_count = std::max<std::size_t>(consumer_->unread_flow_count, 2);
+  return unread_size_ * flow_count > consumer_->unread_size;
 }
 
 void ConsumerShare::set_unread_size(std::size_t size) {
   if (unread_size_ == 0 && size > 0) {
-    ++backlog_->unread_flow_count;
+    ++consumer_->unread_flow_count;
   } else if (unread_size_ > 0 && size == 0) {
-    --backlog_->unread_flow_count;
+    --consumer_->unread_flow_count;
   }
-  backlog_->unread_size += size - std::exchange(unread_size_, size);  // Wraps for a decrease.
+  consumer_->unread_size += size - std::exchange(unread_size_, size);  // Wraps for a decrease.
 }
 
 }  // namespace mpdgram::daemon

@@ -1,38 +1,46 @@
 #pragma once
 
-#include "daemon/channels/channel_counters.h"
-#include "daemon/channels/consumer_queue.h"
+#include "daemon/channels/consumer_registry.h"
 
 namespace mpdgram::daemon {
 
-/// One robot's part of the unread datagrams in an application's socket. The socket is a FIFO, so a
+/// One robot's part of the datagrams that an application has not read. Its socket is a FIFO, so a
 /// robot that sends more than the application can read would delay and displace all others.
 class ConsumerShare {
  public:
-  explicit ConsumerShare(std::shared_ptr<ConsumerBacklog> backlog);
+  /// A read after a longer wait narrows the window.
+  static constexpr Duration kMinTargetWait = kMinStallTimeout * 2 / 5;
+
+  explicit ConsumerShare(std::shared_ptr<Consumer> consumer);
   ConsumerShare(const ConsumerShare&) = delete;
   ConsumerShare& operator=(const ConsumerShare&) = delete;
   ~ConsumerShare();
 
-  /// Returns why the flow must not add to `queue` now. If the application cannot keep up, a flow
-  /// with more unread than the mean gets a window, which follows what is then read promptly. For
-  /// `min_timeout`, see ConsumerQueue::is_stalled.
-  [[nodiscard]] std::optional<ChannelDropReason> check_send(TimePoint now,
-                                                            const ConsumerQueue& queue,
-                                                            Duration min_timeout);
-  void add_datagram(std::size_t payload_size);
-  /// The datagram was in `queue` for `wait`.
-  void remove_datagram(const ConsumerQueue& queue, std::size_t payload_size, Duration wait);
+  /// If this flow has more unread than the mean, limits it to a window that follows what is then
+  /// read promptly. Call it while the application cannot keep up.
+  void start_window(TimePoint now);
+  /// Follows a receipt that passes `lost_count` datagrams. Losses that persist are an overflow of
+  /// the application's buffer, so they start a window that grows slowly.
+  void add_losses(TimePoint now, std::size_t lost_count);
+  /// Returns false if the flow must not send. `is_nearly_full` refers to the application's buffer.
+  [[nodiscard]] bool allow_send(TimePoint now, bool is_nearly_full);
+  /// Returns true if more is unread than a burst of frames explains.
+  [[nodiscard]] bool exceeds_burst() const;
+  [[nodiscard]] bool has_other_flows() const { return consumer_->flow_count > 1; }
+
+  void add_datagrams(const SendSize& size);
+  /// `is_prompt` is true if they were read within the target wait.
+  void remove_datagrams(const SendSize& size, bool is_prompt);
 
  private:
-  /// Returns true if this flow has more unread than the mean of the socket's flows.
   [[nodiscard]] bool exceeds_mean() const;
-  void start_window(TimePoint now);
   void set_unread_size(std::size_t size);
 
-  std::shared_ptr<ConsumerBacklog> backlog_;
+  std::shared_ptr<Consumer> consumer_;
   std::size_t unread_size_ = 0;
-  bool has_exceeded_mean_ = false;  ///< At the latest add_datagram.
+  bool has_exceeded_mean_ = false;  ///< At the latest add_datagrams.
+  double loss_ratio_ = 0;
+  bool has_overflow_ = false;  ///< Losses have started the window.
   std::size_t window_size_ = 0;
   Duration window_duration_{};
   TimePoint window_expiry_ = kDistantPast;

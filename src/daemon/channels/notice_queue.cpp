@@ -13,7 +13,6 @@ constexpr std::size_t kMaxNoticeCount = 256;
 }  // namespace
 
 void NoticeQueue::add_notice(const HeaderRecord& record) {
-  has_notices_ = true;
   const auto find_entry = [&](const auto& predicate) {
     return std::ranges::find_if(entries_, predicate, &Entry::record);
   };
@@ -23,6 +22,7 @@ void NoticeQueue::add_notice(const HeaderRecord& record) {
   });
   if (entry != entries_.end()) {
     entry->record.count += record.count;
+    entry->record.sequence = record.sequence;
   } else {
     const auto successor = find_entry([&](const HeaderRecord& queued) {
       return record.type == RecordType::gap && queued.type == RecordType::reset &&

@@ -10,9 +10,6 @@ namespace mpdgram::daemon {
 /// The notices of one channel that wait for space in the application's socket, in their order.
 class NoticeQueue {
  public:
-  /// add_notice sets `has_notices`, which must outlive the queue.
-  explicit NoticeQueue(bool& has_notices) : has_notices_(has_notices) {}
-
   /// Merges gaps by epoch, and refusals by reason. The payload must have static storage.
   void add_notice(const HeaderRecord& record);
   /// These two need a notice in the queue.
@@ -29,15 +26,11 @@ class NoticeQueue {
     GapAccumulator gaps;  ///< Not empty if `record` is a gap.
   };
 
-  bool& has_notices_;
   std::vector<Entry> entries_;
 };
 
 [[nodiscard]] constexpr bool is_state_change(RecordType type) {
   return type != RecordType::gap && type != RecordType::refused;
 }
-
-/// Returns true if a second copy of a notice changes nothing. An application sums the refusals.
-[[nodiscard]] constexpr bool is_idempotent(RecordType type) { return type != RecordType::refused; }
 
 }  // namespace mpdgram::daemon

@@ -1,7 +1,6 @@
 #include "daemon/channels/port_registry.h"
 
-#include <set>
-#include <vector>
+#include <absl/container/btree_set.h>
 
 #include "base/address_checks.h"
 #include "base/error.h"
@@ -20,7 +19,7 @@ constexpr std::size_t kFirstPort = 32768;
 constexpr std::size_t kPortCount = 32768;
 /// The remainder is for the robots of a longer robots file that do connect.
 constexpr std::size_t kMaxAssignedPortCount = kPortCount / 4 * 3;
-/// This many hashed ports have other owners only if nearly all ports are reserved.
+/// This many hashed ports are in use only if nearly all ports are.
 constexpr std::size_t kCandidateCount = 256;
 constexpr std::uint8_t kLoopbackNetwork = 127;
 
@@ -59,26 +58,31 @@ SocketAddress derive_ip_address(std::string_view robot_name, const ChannelConfig
   return address;
 }
 
-PortRegistry::Owners read_ports(const std::filesystem::path& path) {
-  PortRegistry::Owners owners;
+PortRegistry::Reservations read_ports(const std::filesystem::path& path) {
+  PortRegistry::Reservations reservations;
   const auto parse_line = [&](std::istream& fields) {
     std::string name;
     std::uint16_t channel = 0;
     std::uint16_t port = 0;
-    return fields >> name >> channel >> port && port >= kFirstPort &&
-           owners.try_emplace(port, name, static_cast<ChannelId>(channel)).second;
+    const bool is_valid = fields >> name >> channel >> port && port >= kFirstPort &&
+                          !reservations.by_port.contains(port);
+    if (is_valid) {
+      reservations.set_owner(port, {name, static_cast<ChannelId>(channel)});
+    }
+    return is_valid;
   };
   if (auto result = log::read_state_lines(path, kMaxFileSize, "NAME CHANNEL PORT", parse_line);
       !result) {
     log_message(LogLevel::warning, "ignoring the saved ports: {}", result.error().message);
   }
-  return owners;
+  return reservations;
 }
 
-std::string format_ports(const PortRegistry::Owners& owners) {
+std::string format_ports(const PortRegistry::Reservations& reservations) {
   std::string text = "# NAME CHANNEL PORT: the source ports of each robot's channels.\n";
-  for (const auto& [port, owner] : owners) {
-    fmt::format_to(std::back_inserter(text), "{} {} {}\n", owner.first, owner.second, port);
+  for (const auto& [port, reservation] : reservations.by_port) {
+    const auto& [name, channel] = reservation.owner;
+    fmt::format_to(std::back_inserter(text), "{} {} {}\n", name, channel, port);
   }
   return text;
 }
@@ -94,74 +98,104 @@ PortRegistry::PortRegistry(const std::filesystem::path& state_directory)
     : file_(state_directory / kPortFileName, read_ports(state_directory / kPortFileName),
             format_ports) {}
 
+void PortRegistry::Reservations::set_owner(std::uint16_t port, const Owner& owner) {
+  if (const auto [entry, is_new] = by_port.try_emplace(port, Reservation{owner}); !is_new) {
+    owners.erase(owners.find(std::exchange(entry->second.owner, owner)));
+  }
+  owners.insert(owner);
+}
+
 void PortRegistry::assign_ports(std::span<const Peer> peers,
                                 std::span<const ChannelConfig> channels) {
-  std::vector<Owner> owners;
+  absl::btree_set<SocketAddress> sources;
   for (const Peer& peer : peers) {
     for (const ChannelConfig& config : channels) {
-      if (peer.role == PeerRole::robot) {
-        owners.emplace_back(peer.name, config.send_options.channel);
-      }
-    }
-  }
-  if (count_reserved_ports() + owners.size() > kMaxAssignedPortCount) {
-    release_ports_except(owners);
-  }
-  for (const Owner& owner : owners) {
-    for (std::size_t index = 0; index < kCandidateCount; ++index) {
-      const std::uint16_t port = derive_port(owner.first, owner.second, index);
-      if (count_reserved_ports() >= kMaxAssignedPortCount ||
-          (!is_configured_port(port, channels) && reserve_port(owner, port))) {
-        break;
+      const Owner owner{peer.name, config.send_options.channel};
+      SocketAddress source = derive_ip_address(peer.name, config);
+      source.port = derive_port(peer.name, owner.second, 0);
+      // A robot with its own IP address needs a reservation only if an earlier one has its source.
+      if (peer.role == PeerRole::robot && (is_wildcard(source) || !sources.insert(source).second)) {
+        reserve_free_port(owner, is_wildcard(source) ? 0 : 1, channels);
       }
     }
   }
 }
 
-void PortRegistry::release_ports_except(std::span<const Owner> current_owners) {
-  const std::set<Owner> kept{current_owners.begin(), current_owners.end()};
-  file_.modify_content([&](Owners& owners) {
-    return std::erase_if(owners, [&](const auto& entry) { return !kept.contains(entry.second); }) >
-           0;
+void PortRegistry::reserve_free_port(const Owner& owner, std::size_t first_index,
+                                     std::span<const ChannelConfig> channels) {
+  file_.modify_content([&](Reservations& reservations) {
+    const bool is_needed =
+        reservations.by_port.size() < kMaxAssignedPortCount && !reservations.owners.contains(owner);
+    for (std::size_t index = first_index; is_needed && index < kCandidateCount; ++index) {
+      const std::uint16_t port = derive_port(owner.first, owner.second, index);
+      if (!is_configured_port(port, channels) && !reservations.by_port.contains(port)) {
+        reservations.set_owner(port, owner);
+        return true;
+      }
+    }
+    return false;
   });
 }
 
-Result<ChannelSocket> PortRegistry::open_socket(const std::string& robot_name,
-                                                const ChannelConfig& config,
-                                                std::span<const ChannelConfig> channels) {
+Result<void> PortRegistry::bind_source(const std::string& robot_name, const ChannelConfig& config,
+                                       std::span<const ChannelConfig> channels, Binder bind) {
   const Owner owner{robot_name, config.send_options.channel};
   SocketAddress source = derive_ip_address(robot_name, config);
-  for (std::size_t index = 0; index < kCandidateCount; ++index) {
-    source.port = derive_port(robot_name, owner.second, index);
-    if (is_configured_port(source.port, channels) || !is_available(owner, source.port)) {
-      continue;
+  const bool needs_reservation = is_wildcard(source);
+  Result<void> result;
+  // Returns false if the next port must be tried.
+  const auto try_port = [&](std::uint16_t port) {
+    source.port = port;
+    if (is_configured_port(port, channels)) {
+      return false;
     }
-    auto socket = open_channel_socket(config, source).map([&](ChannelSocket opened) {
-      return ChannelSocket{std::move(opened.socket), !is_wildcard(source)};
-    });
-    if (socket ? reserve_port(owner, source.port)
-               : socket.error().code != ErrorCode::address_in_use) {
-      return socket;
+    result = bind(source);
+    if (result && needs_reservation) {
+      record_use(owner, port);
+    }
+    return result || result.error().code != ErrorCode::address_in_use;
+  };
+  const bool has_reservation = file_.read_content(
+      [&](const Reservations& reservations) { return reservations.owners.contains(owner); });
+  for (std::size_t index = 0; has_reservation && index < kCandidateCount; ++index) {
+    const std::uint16_t port = derive_port(robot_name, owner.second, index);
+    if (const auto found = find_reservation(port);
+        found && found->owner == owner && try_port(port)) {
+      return result;
     }
   }
-  return make_error("no UDP port from {} is free; list fewer robots or channels on this gateway",
-                    kFirstPort);
+  std::multimap<std::uint64_t, std::uint16_t> reserved_ports;  // By Reservation::use_index.
+  for (std::size_t index = 0; index < kCandidateCount; ++index) {
+    const std::uint16_t port = derive_port(robot_name, owner.second, index);
+    if (const auto found = needs_reservation ? find_reservation(port) : std::nullopt) {
+      reserved_ports.emplace(found->use_index, port);
+    } else if (try_port(port)) {
+      return result;
+    }
+  }
+  for (const auto& [use_index, port] : reserved_ports) {
+    if (try_port(port)) {
+      return result;
+    }
+  }
+  return make_error("nearly all UDP ports from {} are in use; set source_network", kFirstPort);
 }
 
-bool PortRegistry::is_available(const Owner& owner, std::uint16_t port) {
-  return file_.read_content([&](const Owners& owners) {
-    const auto entry = owners.find(port);
-    return entry == owners.end() || entry->second == owner;
+std::optional<PortRegistry::Reservation> PortRegistry::find_reservation(std::uint16_t port) const {
+  return file_.read_content([&](const Reservations& reservations) {
+    const auto entry = reservations.by_port.find(port);
+    return entry == reservations.by_port.end() ? std::nullopt : std::optional{entry->second};
   });
 }
 
-bool PortRegistry::reserve_port(const Owner& owner, std::uint16_t port) {
-  file_.modify_content([&](Owners& owners) { return owners.try_emplace(port, owner).second; });
-  return is_available(owner, port);
-}
-
-std::size_t PortRegistry::count_reserved_ports() {
-  return file_.read_content([](const Owners& owners) { return owners.size(); });
+void PortRegistry::record_use(const Owner& owner, std::uint16_t port) {
+  file_.modify_content([&](Reservations& reservations) {
+    const auto entry = reservations.by_port.find(port);
+    const bool is_new = entry == reservations.by_port.end() || entry->second.owner != owner;
+    reservations.set_owner(port, owner);
+    reservations.by_port[port].use_index = ++reservations.use_count;
+    return is_new;
+  });
 }
 
 }  // namespace mpdgram::daemon

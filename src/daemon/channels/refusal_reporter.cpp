@@ -24,13 +24,15 @@ void RefusalReporter::handle_report(TimePoint now, const OutcomeReport& report) 
 
 void RefusalReporter::write_reports(TimePoint now) {
   for (const auto& [reason, count] : notice_.take_counts(now, kNoticeInterval)) {
-    egress_.write_notice(
-        {.type = RecordType::refused, .count = count, .payload = std::as_bytes(std::span{reason})});
+    egress_.write_notice({.type = RecordType::refused,
+                          .count = count,
+                          .sequence = total_counts_[reason] += count,
+                          .payload = std::as_bytes(std::span{reason})});
   }
   for (const auto& [reason, count] : message_.take_counts(now, kMessageInterval)) {
-    context_.refusal_log.add_refusals(context_.peer_name, channel_, reason, count);
+    context_.worker.refusal_log.add_refusals(context_.peer_name, channel_, reason, count);
   }
-  context_.refusal_log.write_message(now);
+  context_.worker.refusal_log.write_message(now);
 }
 
 std::map<std::string_view, std::uint64_t> RefusalReporter::PendingReport::take_counts(

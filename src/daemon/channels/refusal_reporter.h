@@ -38,6 +38,7 @@ class RefusalReporter {
   ChannelId channel_;
   UdpEgress& egress_;
   std::uint64_t next_index_ = 0;
+  std::map<std::string_view, std::uint64_t> total_counts_;  ///< Of the notices, by reason.
   PendingReport notice_;
   PendingReport message_;
 };

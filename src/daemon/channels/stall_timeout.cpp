@@ -28,7 +28,7 @@ void StallTimeoutEstimator::add_read(TimePoint now, Duration wait) {
         std::ranges::lower_bound(long_waits_, timeout, std::greater{}, &LongWait::timeout),
         {timeout, now, read_count_});
   }
-  timeout_ = read_count_ < kMinReadCount ? initial_timeout_ : kMinStallTimeout;
+  timeout_ = read_count_ < kMinReadCount ? kInitialStallTimeout : kMinStallTimeout;
   // A single long wait is a stall, not the application's interval.
   if (long_waits_.size() > 1) {
     timeout_ = std::max(timeout_, long_waits_[1].timeout);

@@ -18,9 +18,6 @@ inline constexpr Duration kMaxStallTimeout = std::chrono::milliseconds{1250};
 /// Learns how long an application regularly leaves its socket unread. A longer time is a stall.
 class StallTimeoutEstimator {
  public:
-  explicit StallTimeoutEstimator(Duration initial_timeout = kInitialStallTimeout)
-      : initial_timeout_(initial_timeout), timeout_(initial_timeout) {}
-
   /// `wait` is the time from the arrival of a datagram until the application's next read.
   void add_read(TimePoint now, Duration wait);
   [[nodiscard]] Duration get_timeout() const { return timeout_; }
@@ -40,8 +37,7 @@ class StallTimeoutEstimator {
   std::array<Duration, 4> interval_timeouts_{};
   TimePoint read_time_;
   std::uint64_t read_count_ = 0;
-  Duration initial_timeout_;
-  Duration timeout_;
+  Duration timeout_ = kInitialStallTimeout;
 };
 
 }  // namespace mpdgram::daemon

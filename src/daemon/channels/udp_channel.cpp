@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/address_checks.h"
 #include "base/error.h"
 #include "daemon/common/logging.h"
 
@@ -10,8 +11,6 @@ namespace {
 
 /// Holds several keyframes.
 constexpr int kListenBufferSize = 1 << 20;
-constexpr std::size_t kMaxUdpPayloadSize = 65535;
-constexpr std::size_t kReceiveCallCapacity = 4;
 /// Bounds the time that one flooded channel takes from the others.
 constexpr std::size_t kMaxReadCount = 256;
 /// Less cannot have filled a receive buffer, so the drop counter is not worth reading.
@@ -22,10 +21,6 @@ constexpr int kMaxBindCount = 16;
 
 }  // namespace
 
-io::ReceiveBatch make_ingress_batch() {
-  return io::ReceiveBatch{kReceiveCallCapacity, kMaxUdpPayloadSize};
-}
-
 bool is_configured_port(std::uint16_t port, std::span<const ChannelConfig> channels) {
   return std::ranges::any_of(channels, [&](const ChannelConfig& config) {
     return (config.forward && config.forward->port == port) ||
@@ -33,8 +28,10 @@ bool is_configured_port(std::uint16_t port, std::span<const ChannelConfig> chann
   });
 }
 
-Result<ChannelSocket> open_channel_socket(const ChannelConfig& config,
-                                          const SocketAddress& source) {
+Result<std::unique_ptr<ChannelSocket>> open_channel_socket(ChannelHost& host,
+                                                           const ChannelConfig& config,
+                                                           const SocketAddress& source,
+                                                           std::uint64_t token) {
   // Without the error queue, only a connected socket reports ICMP errors, and only those of a
   // closed port.
   io::UdpSocketOptions options{.allows_fragmentation = true, .queues_errors = true};
@@ -45,9 +42,9 @@ Result<ChannelSocket> open_channel_socket(const ChannelConfig& config,
   } else {
     options.local_address = {source.ip, source.port, config.forward->family};
   }
-  auto socket = io::UdpSocket::open(options);
-  const auto result = socket.and_then([&](io::UdpSocket& opened) {
-    const auto connected = config.listen ? Result<void>{} : opened.connect(*config.forward);
+  auto socket = host.open_socket(options, token);
+  const auto result = socket.and_then([&](const std::unique_ptr<ChannelSocket>& opened) {
+    const auto connected = config.listen ? Result<void>{} : opened->connect(*config.forward);
     // No later route makes a broadcast address usable.
     const bool is_usable = connected || connected.error().code != ErrorCode::permission_denied;
     return is_usable ? Result<void>{} : connected;
@@ -56,67 +53,70 @@ Result<ChannelSocket> open_channel_socket(const ChannelConfig& config,
     return make_error(result.error().code, "channel {}: {}", config.send_options.channel,
                       result.error().message);
   }
-  return ChannelSocket{std::move(*socket)};
+  return socket;
 }
 
-Result<ChannelSocket> open_channel_socket(const ChannelConfig& config,
-                                          std::span<const ChannelConfig> channels) {
+Result<std::unique_ptr<ChannelSocket>> open_channel_socket(ChannelHost& host,
+                                                           const ChannelConfig& config,
+                                                           std::span<const ChannelConfig> channels,
+                                                           std::uint64_t token) {
   if (config.listen) {
-    return open_channel_socket(config, *config.listen);
+    return open_channel_socket(host, config, *config.listen, token);
   }
-  const auto open_on_port = [&](std::uint16_t port) -> Result<ChannelSocket> {
-    if (is_configured_port(port, channels)) {
-      return make_error("the free port {} is that of a channel", port);
+  const auto open_on_port = [&](std::uint16_t port) -> Result<std::unique_ptr<ChannelSocket>> {
+    if (is_configured_port(port, channels) ||
+        (port >= ReceiptPort::kFirstPort && port <= ReceiptPort::kLastPort)) {
+      return make_error("the free port {} is that of a channel, or is for receipts", port);
     }
-    return open_channel_socket(config, SocketAddress{.port = port});
+    return open_channel_socket(host, config, SocketAddress{.port = port}, token);
   };
   for (int attempt_count = 1;; ++attempt_count) {
     const auto free_port =
-        io::UdpSocket::open({.local_address = {.family = config.forward->family}})
-            .map([](const io::UdpSocket& probe) { return probe.get_local_address().port; });
+        host.open_socket({.local_address = {.family = config.forward->family}}, token)
+            .map([](const auto& probe) { return probe->get_local_address().port; });
     if (auto socket = free_port.and_then(open_on_port); socket || attempt_count == kMaxBindCount) {
       return socket;
     }
   }
 }
 
-UdpChannel::UdpChannel(ChannelContext& context, const ChannelConfig& config, ChannelSocket socket)
+UdpChannel::UdpChannel(ChannelContext& context, const ChannelConfig& config,
+                       std::unique_ptr<ChannelSocket> socket)
     : context_(context),
       config_(config),
-      socket_(std::move(socket.socket)),
-      registration_(std::move(socket.registration)),
-      identifies_peer_(socket.identifies_peer) {
+      socket_(std::move(socket)),
+      identifies_peer_(context.worker.ports.has_single_peer() ||
+                       !is_wildcard(socket_->get_local_address())) {
   if (config.forward) {
     egress_.set_destination(*config.forward);
   }
 }
 
 TimePoint UdpChannel::get_application_time() {
-  const EgressFlow* const flow = egress_.get_flow();
-  return flow != nullptr && flow->socket ? std::max(receive_time_, flow->lookup_time)
-                                         : receive_time_;
+  const ConsumerMonitor* const monitor = egress_.get_monitor();
+  return monitor != nullptr ? std::max(receive_time_, monitor->get_socket_time()) : receive_time_;
 }
 
-void UdpChannel::read_datagrams(TimePoint now, io::ReceiveBatch& storage) {
+void UdpChannel::read_datagrams(TimePoint now) {
   SendSize total;
   bool has_more = true;
   while (has_more && total.datagram_count < kMaxReadCount) {
-    const std::span<const ReceivedPacket> packets = socket_.receive(storage);
+    std::span<const ReceivedPacket> packets;
+    std::tie(packets, has_more) = socket_->receive();
     for (const ReceivedPacket& packet : packets) {
       handle_datagram(now, packet);
       total.byte_count += packet.bytes.size();
     }
     total.datagram_count += packets.size();
-    has_more = packets.size() == storage.get_capacity();
   }
   if (has_more) {
-    bursts_.hold_last_burst(io::read_host_time());
+    bursts_.hold_last_burst(context_.worker.host.get_time());
   }
   if (total.datagram_count == 0) {
     egress_.read_errors();
   } else if (total.datagram_count >= kOverflowCheckThreshold.datagram_count ||
              total.byte_count >= kOverflowCheckThreshold.byte_count) {
-    const auto previous = std::exchange(receive_drop_count_, socket_.get_receive_drop_count());
+    const auto previous = std::exchange(receive_drop_count_, socket_->get_receive_drop_count());
     if (receive_drop_count_ > previous) {
       drop_datagrams(now, ChannelDropReason::receive_overflow, receive_drop_count_ - previous);
     }
@@ -125,8 +125,8 @@ void UdpChannel::read_datagrams(TimePoint now, io::ReceiveBatch& storage) {
 
 void UdpChannel::handle_datagram(TimePoint now, const ReceivedPacket& packet) {
   const SocketAddress& source = packet.route.remote;
-  const EgressFlow* const flow = egress_.get_flow();
-  if (flow != nullptr && source == flow->destination) {
+  const ConsumerMonitor* const monitor = egress_.get_monitor();
+  if (monitor != nullptr && source == monitor->get_destination()) {
     egress_.set_source(packet.route.local);
     receive_time_ = now;
   } else if (!config_.listen) {
@@ -151,19 +151,20 @@ void UdpChannel::handle_datagram(TimePoint now, const ReceivedPacket& packet) {
 }
 
 bool UdpChannel::may_replace_destination(TimePoint now, const SocketAddress& source) {
-  EgressFlow* const flow = egress_.get_flow();
-  if (flow == nullptr) {
+  ConsumerMonitor* const monitor = egress_.get_monitor();
+  if (monitor == nullptr) {
     return true;
   }
   const bool is_silent = now > receive_time_ + kUnobservedApplicationTimeout;
-  const bool is_gone =
-      flow->is_local ? !context_.tracker.look_up_socket(now, *flow)
-                     : flow->error_time > receive_time_ || (is_silent && !io::is_loopback(source));
+  const bool is_gone = monitor->is_local() ? !monitor->look_up_socket(now)
+                                           : monitor->get_error_time() > receive_time_ ||
+                                                 (is_silent && !io::is_loopback(source));
   if (!is_gone && std::exchange(logged_source_, source) != source) {
     log_message(LogLevel::warning,
                 "channel {}: {} sends too, but datagrams still go to {}, which sent first; set "
                 "forward to choose the receiver",
-                config_.send_options.channel, to_string(source), to_string(flow->destination));
+                config_.send_options.channel, to_string(source),
+                to_string(monitor->get_destination()));
   }
   return is_gone;
 }
@@ -181,7 +182,7 @@ void UdpChannel::offer_burst(TimePoint now) {
 }
 
 void UdpChannel::send_batch(TimePoint now, Batch batch, const SendOptions& options) {
-  const SendResult result = context_.ports.send_batch(context_.peer, batch, options);
+  const SendResult result = context_.worker.ports.send_batch(context_.peer, batch, options);
   if (result) {
     return;
   }
@@ -197,17 +198,17 @@ void UdpChannel::drop_datagrams(TimePoint now, ChannelDropReason reason, std::ui
   refusals_.add_refusals(now, to_string(reason), count);
 }
 
-void UdpChannel::handle_event(const Event& event) {
+void UdpChannel::handle_event(TimePoint now, const Event& event) {
   if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
-    refusals_.handle_report(io::read_host_time(), *report);
-  } else {
-    egress_.write_event(event);
+    refusals_.handle_report(now, *report);
+  } else if (const auto record = make_header_record(event)) {
+    egress_.write_notice(*record);
   }
 }
 
 void UdpChannel::write_reports(TimePoint now) {
   refusals_.write_reports(now);
-  socket_.update_empty_time();
+  socket_->update_empty_time();
 }
 
 }  // namespace mpdgram::daemon

@@ -3,32 +3,48 @@
 #include <optional>
 #include <string>
 
-#include "daemon/channels/channel_header.h"
-#include "daemon/channels/egress_tracker.h"
+#include <boost/intrusive/list.hpp>
+
 #include "daemon/channels/port_set.h"
+#include "daemon/channels/receipt_tracker.h"
 #include "daemon/channels/refusal_log.h"
 #include "daemon/config/config.h"
-#include "runtime/io/udp_socket.h"
 
 namespace mpdgram::daemon {
+
+class UdpEgress;
+
+using EgressHook =
+    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+/// What the channels of one worker share. It outlives them.
+struct WorkerContext {
+  PortSet& ports;
+  ChannelHost& host;
+  ConsumerRegistry& consumers;
+  ReceiptPort receipt_port{host};
+  HeaderEncoder encoder;
+  RefusalLog refusal_log;
+  /// Those that need UdpEgress::handle_tick.
+  boost::intrusive::list<UdpEgress, boost::intrusive::base_hook<EgressHook>,
+                         boost::intrusive::constant_time_size<false>>
+      active_egresses;
+};
 
 /// What the channels of one peer share. It outlives them.
 struct ChannelContext {
   PeerId peer{};
   std::string peer_name;
-  PortSet& ports;
   ChannelCounters& counters;
-  EgressTracker& tracker;
-  HeaderEncoder& encoder;
-  RefusalLog& refusal_log;
-  bool& has_notices;  ///< Set if a channel may need UdpEgress::write_pending_notices.
+  WorkerContext& worker;
 };
 
-/// The direction of a UDP channel towards the application.
-class UdpEgress {
+/// The direction of a UDP channel towards the application. It reads the host's clock itself, since
+/// a deadline must be checked immediately around the send call.
+class UdpEgress : public EgressHook {
  public:
-  UdpEgress(ChannelContext& context, const ChannelConfig& config, io::UdpSocket& socket)
-      : context_(context), config_(config), socket_(socket) {}
+  UdpEgress(ChannelContext& context, const ChannelConfig& config, ChannelSocket& socket)
+      : context_(context), host_(context.worker.host), config_(config), socket_(socket) {}
   UdpEgress(const UdpEgress&) = delete;
   UdpEgress& operator=(const UdpEgress&) = delete;
   ~UdpEgress();
@@ -41,46 +57,48 @@ class UdpEgress {
   /// Sets the destination again if `route_source`, a result of find_route_source, is a new one.
   void follow_route(const std::optional<SocketAddress>& route_source);
   /// Returns null before set_destination.
-  [[nodiscard]] EgressFlow* get_flow() { return flow_ ? &*flow_ : nullptr; }
+  [[nodiscard]] ConsumerMonitor* get_monitor() { return monitor_ ? &*monitor_ : nullptr; }
 
   /// Sends those of `deliveries` that are on time and that the application can take. They are one
   /// delivery, or the content of a DeliveryBatch.
   void write_deliveries(std::span<const Delivery> deliveries);
-  /// Tells the application about `event` if the channel has a header.
-  void write_event(const Event& event);
-  /// The payload must have static storage.
+  /// Tells the application if the channel has a header. The payload must have static storage.
   void write_notice(const HeaderRecord& record);
-  /// Writes the queued notices for which the application has space.
-  void write_pending_notices();
   /// Empties the socket's error queue. Returns the number of ICMP errors of the destination.
   std::size_t read_errors();
+  /// Returns false if no further call is needed. `has_all_receipts` is true if those that had
+  /// arrived by `now` have been read.
+  [[nodiscard]] bool handle_tick(TimePoint now, bool has_all_receipts);
 
  private:
-  void remove_flow();
+  void request_ticks();
+  void write_pending_notices();
   /// Returns false if the notice must stay in the queue.
   [[nodiscard]] bool write_first_notice();
   bool send_notice(const HeaderRecord& record);
-  [[nodiscard]] SendSize get_send_size(std::span<const Delivery> deliveries) const;
-  /// Returns a reason only if it is certain that no application gets any of `deliveries`.
+  [[nodiscard]] std::size_t get_header_size() const;
+  /// Returns a reason only if none of `deliveries` was sent.
   [[nodiscard]] std::optional<ChannelDropReason> try_send(std::span<const Delivery> deliveries);
-  [[nodiscard]] std::optional<ChannelDropReason> handle_send_result(
-      TimePoint now, const SendSize& size, std::span<const Delivery> deliveries);
-  /// Returns 0 or the errno value.
-  int send_datagrams(std::span<const Payload> datagrams, bool is_traced = false);
+  [[nodiscard]] std::optional<ChannelDropReason> send_deliveries(
+      std::span<const Delivery> deliveries);
+  void settle_sent_deliveries(TimePoint end_time, std::span<const Delivery> deliveries);
+  /// Sets `send_error_number_`, and returns true if that is 0.
+  bool send_datagrams(std::span<const Payload> datagrams);
   void handle_drop(const Delivery& delivery, ChannelDropReason reason);
 
   ChannelContext& context_;
+  ChannelHost& host_;
   const ChannelConfig& config_;
-  io::UdpSocket& socket_;
-  std::optional<EgressFlow> flow_;
-  std::optional<SocketAddress> route_source_;  ///< At set_destination.
+  ChannelSocket& socket_;
   int send_error_number_ = 0;
-  // The sends whose frame has not been returned, and the time of the latest one.
-  std::size_t missing_frame_count_ = 0;
-  TimePoint missing_frame_time_ = kDistantPast;
+  std::size_t latest_send_count_ =
+      0;  ///< Of datagrams, until an ICMP error counts them as dropped.
   std::optional<ChannelDropReason> logged_drop_reason_;  ///< Since the latest successful send.
-  SocketAddress source_;                       ///< Unspecified: the kernel selects the IP address.
-  NoticeQueue notices_{context_.has_notices};  ///< Empty without `flow_`.
+  SocketAddress source_;  ///< Unspecified: the kernel selects the IP address.
+  NoticeQueue notices_;   ///< Empty without `monitor_`.
+  std::optional<ConsumerMonitor> monitor_;
+  std::unique_ptr<ReceiptTracker> receipts_;   ///< With `monitor_`, if the channel has receipts.
+  std::optional<SocketAddress> route_source_;  ///< At set_destination.
   RateLimiter notice_limiter_;
 };
 

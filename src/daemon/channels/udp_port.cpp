@@ -1,7 +1,6 @@
 #include "daemon/channels/udp_port.h"
 
 #include <algorithm>
-#include <functional>
 
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
@@ -18,44 +17,37 @@ namespace {
 
 /// The token of a socket is PeerId * kTokensPerPeer + channel index.
 constexpr std::uint64_t kTokensPerPeer = 256;
-constexpr std::uint64_t kTimerToken = kTokensPerPeer << 32U;
 constexpr Duration kMaintenanceInterval = 500ms;
-constexpr Duration kNoticeRetryInterval = 15ms;
+/// Of UdpEgress::handle_tick.
+constexpr Duration kTickInterval = 10ms;
 /// Bounds the time that the maintenance takes from the worker's traffic at once.
 constexpr Duration kSliceDuration = 500us;
-
-using SocketOpener = std::function<Result<ChannelSocket>(
-    const std::string& peer_name, const ChannelConfig&, std::span<const ChannelConfig> channels)>;
-
-struct UdpPortResources {
-  io::Poller poller;
-  io::Timer timer;
-  io::Notifier lookup_notifier;
-  std::unique_ptr<SocketInspector> inspector;
-  InputCounterReader counter_reader;
-  std::shared_ptr<BacklogRegistry> backlogs;
-};
 
 /// The UDP channels of all peers of one worker.
 class UdpPort final : public ApplicationPort {
  public:
-  UdpPort(PortSet& ports, std::span<const ChannelConfig> configs, SocketOpener open_socket,
-          UdpPortResources resources)
-      : ports_(ports),
-        configs_(configs.begin(), configs.end()),
-        open_socket_(std::move(open_socket)),
-        poller_(std::move(resources.poller)),
-        timer_(std::move(resources.timer)),
-        tracker_(std::move(resources.inspector), std::move(resources.counter_reader),
-                 std::move(resources.backlogs)) {
-    const auto notifier = std::make_shared<io::Notifier>(std::move(resources.lookup_notifier));
+  UdpPort(PortSet& ports, std::span<const ChannelConfig> configs, SharedChannelState* shared,
+          std::unique_ptr<ChannelHost> host, io::Notifier lookup_notifier)
+      : configs_(configs.begin(), configs.end()),
+        shared_(shared),
+        host_(std::move(host)),
+        worker_{ports, *host_, shared != nullptr ? shared->consumers : own_consumers_} {
+    const auto notifier = std::make_shared<io::Notifier>(std::move(lookup_notifier));
     for (std::size_t index = 0; index < configs_.size(); ++index) {
       channels_.set(configs_[index].send_options.channel);
-      if (const std::string& host = configs_[index].forward_host; !host.empty()) {
-        forward_hosts_.emplace_back(index, io::TrackedHost{host, notifier});
+      if (const std::string& name = configs_[index].forward_host; !name.empty()) {
+        forward_hosts_.emplace_back(index, io::TrackedHost{name, notifier});
       }
     }
     update_timer();
+  }
+
+  Result<void> open_receipt_port() {
+    if (std::ranges::none_of(configs_, &ChannelConfig::has_receipts)) {
+      return {};
+    }
+    return worker_.receipt_port.open_socket(
+        [&](std::uint16_t port) { return is_configured_port(port, configs_); });
   }
 
   /// Opens the channels of `peer` that are not open. Returns the first failure.
@@ -71,29 +63,31 @@ class UdpPort final : public ApplicationPort {
     return result;
   }
 
-  [[nodiscard]] int get_descriptor() const override { return poller_.get_descriptor(); }
+  [[nodiscard]] int get_descriptor() const override { return host_->get_descriptor(); }
 
   void handle_readable() override {
     // Read first, so that everything that has arrived by `now` is handled before the timeouts.
-    const TimePoint now = io::read_host_time();
-    const auto tokens = poller_.wait_for_events(Duration::zero());
-    for (const std::uint64_t token : tokens) {
-      if (token == kTimerToken) {
+    const TimePoint now = host_->get_time();
+    for (const std::uint64_t token : host_->poll_tokens()) {
+      if (token == ChannelHost::kTimerToken) {
         timer_expiry_ = kNever;
+        continue;
+      }
+      if (token == ReceiptPort::kPollerToken) {
+        worker_.receipt_port.read_receipts();
         continue;
       }
       const PeerChannels& peer = peers_.at(static_cast<PeerId>(token / kTokensPerPeer));
       UdpChannel& channel = *peer.channels[token % kTokensPerPeer];
       const bool was_empty = channel.get_bursts().is_empty();
-      channel.read_datagrams(now, ingress_batch_);
+      channel.read_datagrams(now);
       if (was_empty && !channel.get_bursts().is_empty()) {
         ingress_channels_.push_back(&channel);
       }
     }
     offer_bursts(now);
-    tracker_.handle_timeout(now, tokens.size() == io::Poller::kMaxEventCount);
-    if (now >= notice_time_) {
-      write_pending_notices();
+    if (now >= tick_time_) {
+      handle_tick(now);
     }
     if (now >= maintenance_time_) {
       maintain_channels(now);
@@ -105,9 +99,13 @@ class UdpPort final : public ApplicationPort {
 
   void add_readiness(ChannelReadiness& readiness) override {
     readiness.expected |= channels_;
+    const TimePoint now = host_->get_time();
     for (const ChannelConfig& config : configs_) {
-      if (config.forward && tracker_.is_ready(*config.forward)) {
-        readiness.ready.set(config.send_options.channel);
+      if (config.forward) {
+        ConsumerMonitor monitor = make_monitor(*config.forward);
+        const ChannelId id = config.send_options.channel;
+        readiness.ready[id] = monitor.is_ready(now) || readiness.ready[id];
+        readiness.unreachable[id] = monitor.is_unreachable(now);
       }
     }
   }
@@ -133,7 +131,7 @@ class UdpPort final : public ApplicationPort {
     batcher_.flush();  // A notice must follow the earlier deliveries.
     for (const auto& channel : find_or_add_peer(event.peer, peer_name).channels) {
       if (channel) {
-        channel->handle_event(event);
+        channel->handle_event(host_->get_time(), event);
       }
     }
   }
@@ -145,7 +143,7 @@ class UdpPort final : public ApplicationPort {
 
   void remove_peer(PeerId peer) override {
     batcher_.flush();
-    offer_bursts(io::read_host_time(), kNever);
+    offer_bursts(host_->get_time(), kNever);
     peers_.erase(peer);
     peer_order_.erase(peer);
   }
@@ -153,14 +151,7 @@ class UdpPort final : public ApplicationPort {
  private:
   struct PeerChannels {
     PeerChannels(UdpPort& port, PeerId peer, std::string_view name)
-        : context{peer,
-                  std::string{name},
-                  port.ports_,
-                  port.ports_.get_counters(peer),
-                  port.tracker_,
-                  port.encoder_,
-                  port.refusal_log_,
-                  port.has_notices_},
+        : context{peer, std::string{name}, port.worker_.ports.get_counters(peer), port.worker_},
           channels(port.configs_.size()) {}
 
     ChannelContext context;
@@ -189,15 +180,22 @@ class UdpPort final : public ApplicationPort {
 
   Result<void> open_channel(PeerChannels& peer, std::size_t index) {
     const auto token = static_cast<std::uint64_t>(peer.context.peer) * kTokensPerPeer + index;
-    return open_socket_(peer.context.peer_name, configs_[index], configs_)
-        .and_then([&](ChannelSocket opened) {
-          return poller_.register_descriptor(opened.socket.get_descriptor(), token)
-              .map([&](io::PollerRegistration registration) {
-                opened.registration = std::move(registration);
-                peer.channels[index] =
-                    std::make_unique<UdpChannel>(peer.context, configs_[index], std::move(opened));
-              });
+    const ChannelConfig& config = configs_[index];
+    const auto add_channel = [&](std::unique_ptr<ChannelSocket> socket) {
+      peer.channels[index] = std::make_unique<UdpChannel>(peer.context, config, std::move(socket));
+    };
+    if (shared_ == nullptr) {
+      return open_channel_socket(*host_, config, configs_, token).map(add_channel);
+    }
+    return shared_->ports.bind_source(
+        peer.context.peer_name, config, configs_, [&](const SocketAddress& source) {
+          return open_channel_socket(*host_, config, source, token).map(add_channel);
         });
+  }
+
+  /// Returns the view that any flow has of the application at `address`.
+  [[nodiscard]] ConsumerMonitor make_monitor(const SocketAddress& address) const {
+    return {*host_, worker_.consumers, address, address, false};
   }
 
   void open_channels_or_log(PeerId peer_id, std::string_view name) {
@@ -226,14 +224,12 @@ class UdpPort final : public ApplicationPort {
     }
   }
 
-  void write_pending_notices() {
-    has_notices_ = false;
-    notice_time_ = kNever;
-    for (const auto& [peer_id, peer] : peers_) {
-      for (const auto& channel : peer.channels) {
-        if (channel) {
-          channel->get_egress().write_pending_notices();
-        }
+  void handle_tick(TimePoint now) {
+    tick_time_ = kNever;
+    const bool has_all_receipts = worker_.receipt_port.read_receipts();
+    for (auto next = worker_.active_egresses.begin(); next != worker_.active_egresses.end();) {
+      if (UdpEgress& egress = *next++; !egress.handle_tick(now, has_all_receipts)) {
+        egress.unlink();
       }
     }
   }
@@ -241,20 +237,21 @@ class UdpPort final : public ApplicationPort {
   /// Maintains the next slice of the peers. The maintenance stays due until the last one.
   void maintain_channels(TimePoint now) {
     if (maintenance_cursor_ == PeerId{}) {
-      std::ranges::transform(configs_, route_sources_.begin(), [](const ChannelConfig& config) {
-        return config.forward ? find_route_source(*config.forward) : std::nullopt;
+      std::ranges::transform(configs_, route_sources_.begin(), [&](const ChannelConfig& config) {
+        return config.forward ? host_->find_route_source(*config.forward) : std::nullopt;
       });
     }
-    const TimePoint end_time = io::read_host_time() + kSliceDuration;
+    const TimePoint end_time = host_->get_time() + kSliceDuration;
     for (auto next = peer_order_.lower_bound(maintenance_cursor_); next != peer_order_.end();) {
       maintain_peer(now, peers_.at(*next));
-      if (++next != peer_order_.end() && io::read_host_time() >= end_time) {
+      if (++next != peer_order_.end() && host_->get_time() >= end_time) {
         maintenance_cursor_ = *next;
         return;
       }
     }
     maintenance_cursor_ = {};
-    refusal_log_.write_message(now);
+    worker_.refusal_log.write_message(now);
+    worker_.receipt_port.read_receipts();  // Notes that the socket is empty, for arrival times.
     maintenance_time_ = now + kMaintenanceInterval;
     for (auto& [index, host] : forward_hosts_) {
       host.request_lookup(now);
@@ -277,25 +274,27 @@ class UdpPort final : public ApplicationPort {
     }
   }
 
-  [[nodiscard]] bool is_usable_forward(const ChannelConfig& config, const SocketAddress& address) {
-    if (is_wildcard(address) || !can_forward_to(config, address) || !find_route_source(address)) {
+  [[nodiscard]] bool is_usable_forward(TimePoint now, const ChannelConfig& config,
+                                       const SocketAddress& address) {
+    if (is_wildcard(address) || !can_forward_to(config, address) ||
+        !host_->find_route_source(address)) {
       return false;
     }
     // Bare replies would end, so the application must evidently have no other address.
-    const bool ends_identification = !ports_.has_single_peer() &&
+    const bool ends_identification = shared_ != nullptr &&
                                      has_robot_addresses(config, *config.forward) &&
                                      !has_robot_addresses(config, address);
-    return !ends_identification ||
-           (tracker_.has_socket(address) && !tracker_.has_socket(*config.forward));
+    return !ends_identification || (make_monitor(address).look_up_socket(now) &&
+                                    !make_monitor(*config.forward).look_up_socket(now));
   }
 
   void follow_forward_host(TimePoint now, std::size_t index, std::vector<SocketAddress> addresses) {
     ChannelConfig& config = configs_[index];
     const ForwardState state{*config.forward,
                              std::exchange(application_times_[index], kDistantPast),
-                             tracker_.get_error_time(*config.forward)};
+                             worker_.consumers.find_destination(now, *config.forward)->error_time};
     std::erase_if(addresses, [&](const SocketAddress& address) {
-      return !is_usable_forward(config, address);
+      return !is_usable_forward(now, config, address);
     });
     const auto address = select_forward_address(now, state, addresses);
     if (!address) {
@@ -316,26 +315,27 @@ class UdpPort final : public ApplicationPort {
   }
 
   void update_timer() {
-    if (has_notices_ && notice_time_ == kNever) {
-      notice_time_ = io::read_host_time() + kNoticeRetryInterval;
+    if (tick_time_ == kNever && !worker_.active_egresses.empty()) {
+      tick_time_ = host_->get_time() + kTickInterval;
     }
-    TimePoint expiry = std::min({maintenance_time_, notice_time_, tracker_.get_next_timeout()});
+    TimePoint expiry = std::min(maintenance_time_, tick_time_);
     for (const UdpChannel* channel : ingress_channels_) {
       expiry = std::min(expiry, channel->get_bursts().get_completion_time());
     }
     if (expiry < timer_expiry_) {
       timer_expiry_ = expiry;
-      timer_.set_expiry(io::read_host_time(), expiry);
+      host_->set_timer(expiry);
     }
   }
 
-  PortSet& ports_;
   std::vector<ChannelConfig> configs_;  ///< With the current `forward` addresses.
   std::vector<std::pair<std::size_t, io::TrackedHost>> forward_hosts_;  ///< By channel index.
   ChannelSet channels_;
-  SocketOpener open_socket_;
-  io::Poller poller_;
-  io::Timer timer_;
+  SharedChannelState* shared_;
+  std::unique_ptr<ChannelHost> host_;
+  ConsumerRegistry own_consumers_;  ///< Used without `shared_`.
+  WorkerContext worker_;
+  TimePoint tick_time_ = kNever;
   TimePoint timer_expiry_ = kNever;
   TimePoint maintenance_time_ = kDistantPast;
   PeerId maintenance_cursor_{};  ///< The first peer of the next slice.
@@ -343,59 +343,26 @@ class UdpPort final : public ApplicationPort {
   std::vector<TimePoint> application_times_ = std::vector(configs_.size(), kDistantPast);
   /// By channel index: the result of find_route_source in the current maintenance.
   std::vector<std::optional<SocketAddress>> route_sources_{configs_.size()};
-  EgressTracker tracker_;
-  HeaderEncoder encoder_;
-  RefusalLog refusal_log_;
-  bool has_notices_ = false;
-  TimePoint notice_time_ = kNever;
   absl::node_hash_map<PeerId, PeerChannels> peers_;
-  absl::btree_set<PeerId> peer_order_;  ///< The keys of `peers_`.
-  io::ReceiveBatch ingress_batch_ = make_ingress_batch();
+  absl::btree_set<PeerId> peer_order_;         ///< The keys of `peers_`.
   std::vector<UdpChannel*> ingress_channels_;  ///< Those with a burst.
   EgressBatcher batcher_;
 };
 
-Result<std::unique_ptr<UdpPort>> open_udp_port(PortSet& ports,
-                                               std::span<const ChannelConfig> configs,
-                                               SocketOpener open_socket,
-                                               std::shared_ptr<BacklogRegistry> backlogs) {
-  io::has_segmentation();  // Its probe must not delay a batch whose age is already in its header.
-  auto poller = io::Poller::open();
-  auto timer = io::Timer::open();
-  auto notifier = io::Notifier::open();
-  auto inspector = open_socket_inspector();
-  auto counter_reader = InputCounterReader::open();
-  return check_all(poller, timer, notifier, inspector, counter_reader)
-      .and_then([&] { return poller->add_descriptor(timer->get_descriptor(), kTimerToken); })
-      .map([&] {
-        return std::make_unique<UdpPort>(
-            ports, configs, std::move(open_socket),
-            UdpPortResources{std::move(*poller), std::move(*timer), std::move(*notifier),
-                             std::move(*inspector), std::move(*counter_reader),
-                             std::move(backlogs)});
-      });
-}
-
 }  // namespace
 
-Result<void> add_udp_port(PortSet& ports, std::span<const ChannelConfig> configs) {
-  const auto open_socket = [](const std::string& /*peer_name*/, const ChannelConfig& config,
-                              std::span<const ChannelConfig> channels) {
-    return open_channel_socket(config, channels);
-  };
-  return open_udp_port(ports, configs, open_socket, std::make_shared<BacklogRegistry>())
-      .and_then([&](std::unique_ptr<UdpPort> port) {
-        return port->open_channels(kOnlyPeer, "-").and_then([&] {
-          return ports.add_port(std::move(port));
-        });
-      });
-}
-
 Result<void> add_udp_port(PortSet& ports, std::span<const ChannelConfig> configs,
-                          PortRegistry& registry, std::shared_ptr<BacklogRegistry> backlogs) {
-  return open_udp_port(ports, configs, std::bind_front(&PortRegistry::open_socket, &registry),
-                       std::move(backlogs))
-      .and_then([&](std::unique_ptr<UdpPort> port) { return ports.add_port(std::move(port)); });
+                          SharedChannelState* shared, Result<std::unique_ptr<ChannelHost>> host) {
+  auto notifier = io::Notifier::open();
+  return check_all(host, notifier).and_then([&] {
+    auto port =
+        std::make_unique<UdpPort>(ports, configs, shared, std::move(*host), std::move(*notifier));
+    return port->open_receipt_port()
+        .and_then([&] {
+          return shared == nullptr ? port->open_channels(kOnlyPeer, "-") : Result<void>{};
+        })
+        .and_then([&] { return ports.add_port(std::move(port)); });
+  });
 }
 
 }  // namespace mpdgram::daemon

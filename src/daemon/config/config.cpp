@@ -90,7 +90,7 @@ SettingSpecs list_client_settings(ServiceConfig& service, RobotConfig& endpoint,
        "[,socket_queue=true]"},
       {"channel", any_number, store_client_channel(service.channels), "id=ID,listen=HOST:PORT,...",
        "A UDP application: [,forward=HOST:PORT][,priority=normal][,lifetime_ms=150]"
-       "[,header=true][,batch=false]"}};
+       "[,receipts=true][,header=true][,batch=false]"}};
 }
 
 /// Returns the directory of the XDG Base Directory Specification for a user's state files.
@@ -121,7 +121,8 @@ SettingSpecs list_settings(GatewayServiceConfig& config) {
         "changes"},
        {"channel", any_number, store_gateway_channel(config.channels),
         "id=ID,forward=HOST:PORT,...",
-        "A UDP application: [,priority=normal][,lifetime_ms=150][,header=true][,batch=false]"},
+        "A UDP application: [,priority=normal][,lifetime_ms=150][,receipts=true]"
+        "[,header=true][,batch=false]"},
        {"workers", optional, store_integer(config.worker_count, 1, kMaxWorkerCount), "N",
         "The number of packet threads (default: one per core, at most 8)"},
        {"max_connections", optional,

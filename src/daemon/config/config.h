@@ -39,10 +39,10 @@ struct ChannelConfig {
   bool has_header = false;
   /// Whether datagrams that arrive back to back are admitted together or not at all.
   bool batches_bursts = true;
-  /// Whether a datagram for another host or container is `delivered` unless an ICMP error follows.
-  /// Off by default, because loss on the way is invisible. Turn it on if outcomes are needed and
-  /// that loss is negligible; see journal/egress-confirmation.md.
-  bool trusts_network = false;
+  /// Whether the application confirms each datagram, which `delivered` needs. Off by default,
+  /// because it must parse a header or run under `mpdgram exec`. Turn it on for exact outcomes, and
+  /// so that the application reads nothing late; see journal/channel-receipts.md.
+  bool has_receipts = false;
 };
 
 /// Returns false if the socket on `config.listen` lacks the address family of `address`.

@@ -83,7 +83,13 @@ Result<Ipv4Network> parse_source_network(std::string_view text) {
       quote_text(text));
 }
 
-/// Parses the fields that every channel has, and those in `specs`, which refer to `channel` too.
+Result<void> reject_trust_network(const Setting& setting) {
+  return make_setting_error(
+      setting,
+      "no longer exists: delete it, and datagrams count as forwarded; for the outcome delivered, "
+      "set receipts=true and start the application with mpdgram exec");
+}
+
 /// Replaces a `forward` that `listen` cannot reach with another address of the host, if it has one.
 bool match_listen_family(ChannelConfig& channel) {
   if (!channel.forward || can_forward_to(channel, *channel.forward)) {
@@ -99,6 +105,7 @@ bool match_listen_family(ChannelConfig& channel) {
   return false;
 }
 
+/// Parses the fields that every channel has, and those in `specs`, which refer to `channel` too.
 Result<void> parse_channel(const Setting& setting, SettingSpecs specs, ChannelConfig& channel,
                            const std::vector<ChannelConfig>& earlier_channels) {
   SendOptions& options = channel.send_options;
@@ -110,7 +117,8 @@ Result<void> parse_channel(const Setting& setting, SettingSpecs specs, ChannelCo
                                               kMaxLifetime / milliseconds{1})},
                 {"header", optional, store_value(channel.has_header, parse_boolean)},
                 {"batch", optional, store_value(channel.batches_bursts, parse_boolean)},
-                {"trust_network", optional, store_value(channel.trusts_network, parse_boolean)}});
+                {"receipts", optional, store_value(channel.has_receipts, parse_boolean)},
+                {"trust_network", optional, reject_trust_network}});
   if (auto result = apply_fields(specs, setting); !result) {
     return result;
   }

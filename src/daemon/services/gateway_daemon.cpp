@@ -44,7 +44,7 @@ Result<std::size_t> reserve_descriptors(const GatewayServiceConfig& config,
 class GatewayDaemon {
  public:
   GatewayDaemon(const GatewayServiceConfig& config, Supervisor supervisor)
-      : context_{config, PortRegistry{config.endpoint.state_directory}},
+      : context_{config, SharedChannelState{config.endpoint.state_directory}},
         reloader_(config.robots_path, config.operators_path, config.endpoint.robots,
                   [this](const auto& peers) { return divide_descriptors(peers); }),
         list_reloader_(config.gateways_path, membership::get_fleet_identity(config.endpoint),
@@ -55,7 +55,7 @@ class GatewayDaemon {
     const GatewayServiceConfig& config = context_.config;
     const SocketAddress listen_address = gateways.front()->get_listen_address();
     Result<void> result;
-    context_.ports.assign_ports(config.endpoint.robots, config.channels);
+    context_.channels.ports.assign_ports(config.endpoint.robots, config.channels);
     result = result.and_then([this] { return open_client_listener(); });
     for (auto& gateway : gateways) {
       result = result.and_then([&] { return add_service(std::move(gateway)); });
@@ -107,7 +107,7 @@ class GatewayDaemon {
 
   FileErrors maintain_files(bool is_reload_requested) {
     if (auto peers = reloader_.poll_peers(is_reload_requested)) {
-      context_.ports.assign_ports(*peers, context_.config.channels);
+      context_.channels.ports.assign_ports(*peers, context_.config.channels);
       const auto changes = std::make_shared<const std::vector<gateway::PeerChange>>(
           gateway::list_peer_changes(*peers_, *peers));
       peers_ = std::make_shared<const std::vector<Peer>>(std::move(*peers));
@@ -127,7 +127,7 @@ class GatewayDaemon {
     }
     return {.reload =
                 reloader_.get_error().empty() ? list_reloader_.get_error() : reloader_.get_error(),
-            .saved_ports = context_.ports.get_save_error()};
+            .saved_ports = context_.channels.ports.get_save_error()};
   }
 
   GatewayContext context_;

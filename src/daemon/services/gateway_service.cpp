@@ -35,11 +35,10 @@ GatewayService::GatewayService(GatewayContext& context, std::size_t worker_index
 GatewayService::~GatewayService() { gateway_->set_transmission_observer({}); }
 
 Result<void> GatewayService::add_descriptors() {
-  return check_all(
-      add_udp_port(ports_, context_.config.channels, context_.ports, context_.backlogs),
-      add_client_port(ports_, context_.clients, worker_index_, gateway_.get()),
-      poller_.add_descriptor(gateway_->get_descriptor(), kGatewayToken),
-      poller_.add_descriptor(bus_.get_own_mailbox().get_descriptor(), kMailboxToken));
+  return check_all(add_udp_port(ports_, context_.config.channels, &context_.channels),
+                   add_client_port(ports_, context_.clients, worker_index_, gateway_.get()),
+                   poller_.add_descriptor(gateway_->get_descriptor(), kGatewayToken),
+                   poller_.add_descriptor(bus_.get_own_mailbox().get_descriptor(), kMailboxToken));
 }
 
 void GatewayService::set_gateway_list(const membership::SignedList& list) {

@@ -22,10 +22,9 @@ namespace mpdgram::daemon {
 /// and for robots that an operator has taken over.
 struct GatewayContext {
   const GatewayServiceConfig& config;
-  PortRegistry ports;
+  SharedChannelState channels;
   RelayMailboxes mailboxes;
   std::shared_ptr<ClientListener> clients;
-  std::shared_ptr<BacklogRegistry> backlogs = std::make_shared<BacklogRegistry>();
   std::shared_ptr<CloseHistory> closes =
       std::make_shared<CloseHistory>(config.endpoint.state_directory);
 };

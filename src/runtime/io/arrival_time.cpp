@@ -1,6 +1,7 @@
 #include "runtime/io/arrival_time.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/io/clock.h"
 
@@ -16,6 +17,17 @@ constexpr Duration kSampleTolerance = std::chrono::milliseconds{1};
 
 ClockSample read_clock_sample() {
   return {read_host_time(), read_system_clock(CLOCK_BOOTTIME), read_system_clock(CLOCK_REALTIME)};
+}
+
+ClockSample read_late_clock_sample() {
+  constexpr Duration kMaxReadInterval = std::chrono::microseconds{200};
+  while (true) {
+    ClockSample sample = read_clock_sample();
+    const TimePoint start_time = std::exchange(sample.host_time, read_host_time());
+    if (sample.host_time - start_time <= kMaxReadInterval) {
+      return sample;
+    }
+  }
 }
 
 TimePoint convert_timestamp(Duration timestamp, const ClockSample& empty,

@@ -16,6 +16,8 @@ struct ClockSample {
 };
 
 [[nodiscard]] ClockSample read_clock_sample();
+/// Repeats a sample during which the thread was paused. Its host time is the last reading.
+[[nodiscard]] ClockSample read_late_clock_sample();
 
 /// Which time a packet gets if a step or slew of the wall clock leaves a choice.
 enum class ArrivalBias : std::uint8_t {
@@ -24,7 +26,7 @@ enum class ArrivalBias : std::uint8_t {
 };
 
 /// Converts the kernel's `timestamp` of a packet to host time. The socket had no packet at
-/// `empty`, and the packet was read after `current`.
+/// `empty`, and the packet was read after `current`, or with `later` before it.
 [[nodiscard]] TimePoint convert_timestamp(Duration timestamp, const ClockSample& empty,
                                           const ClockSample& current,
                                           ArrivalBias bias = ArrivalBias::earlier);

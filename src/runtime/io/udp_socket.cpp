@@ -1,7 +1,6 @@
 #include "runtime/io/udp_socket.h"
 
 #include <linux/errqueue.h>
-#include <linux/net_tstamp.h>
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <netinet/udp.h>
@@ -28,7 +27,7 @@ constexpr int kMaxErrorsPerPoll = 64;
 constexpr std::size_t kErrorControlSize = 256;
 /// Holds the control messages of all SegmentOptions.
 constexpr std::size_t kSendControlSize =
-    CMSG_SPACE(sizeof(in6_pktinfo)) + 2 * CMSG_SPACE(sizeof(std::uint32_t));
+    CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(std::uint16_t));
 
 struct SocketOption {
   int level;
@@ -144,10 +143,6 @@ int send_segmented(int descriptor, std::span<const std::span<const std::byte>> s
     append_control_message(header, SOL_UDP, UDP_SEGMENT,
                            static_cast<std::uint16_t>(segments.front().size()));
   }
-  if (options.requests_copy) {
-    append_control_message(header, SOL_SOCKET, SO_TIMESTAMPING,
-                           std::uint32_t{SOF_TIMESTAMPING_TX_SOFTWARE});
-  }
   return sendmsg(descriptor, &header, 0) < 0 ? errno : 0;
 }
 
@@ -257,7 +252,7 @@ TimePoint UdpSocket::get_arrival_time(Duration timestamp, const ClockSample& sam
 }
 
 std::span<ReceivedPacket> UdpSocket::receive(ReceiveBatch& batch, const Clock& clock) {
-  const ClockSample sample = read_clock_sample();
+  const ClockSample start_sample = read_clock_sample();
   const std::span<mmsghdr> headers = batch.messages_.get_headers();
   const int result = recvmmsg(descriptor_.get(), headers.data(), headers.size(), 0, nullptr);
   batch.message_count_ = static_cast<std::size_t>(std::max(result, 0));
@@ -266,6 +261,9 @@ std::span<ReceivedPacket> UdpSocket::receive(ReceiveBatch& batch, const Clock& c
       result < 0 ? errno == EAGAIN
                  : !batch.is_full() && !(queues_errors_ &&
                                          wait_until_readable(descriptor_.get(), Duration::zero()));
+  // A packet may have arrived after `start_sample`, while the thread was paused.
+  const ClockSample sample =
+      result > 0 && arrival_bias_ == ArrivalBias::later ? read_late_clock_sample() : start_sample;
 
   batch.packets_.clear();
   for (std::size_t index = 0; index < batch.message_count_; ++index) {
@@ -291,7 +289,7 @@ std::span<ReceivedPacket> UdpSocket::receive(ReceiveBatch& batch, const Clock& c
     header.msg_controllen = MessageArray::kControlSize;
   }
   if (is_empty) {
-    empty_sample_ = sample;
+    empty_sample_ = start_sample;
   }
   return batch.packets_;
 }
@@ -373,11 +371,7 @@ std::optional<QueuedError> UdpSocket::poll_error(std::span<std::byte> buffer) {
     const auto error = read_control_value<sock_extended_err>(*control);
     result.error_number = static_cast<int>(error.ee_errno);
     result.mtu = error.ee_info;
-    if (error.ee_origin == SO_EE_ORIGIN_TIMESTAMPING) {
-      result.origin = QueuedError::Origin::frame_copy;
-    } else if (error.ee_origin != SO_EE_ORIGIN_LOCAL) {
-      result.origin = QueuedError::Origin::icmp;
-    }
+    result.is_local = error.ee_origin == SO_EE_ORIGIN_LOCAL;
   }
   return result;
 }
@@ -389,7 +383,7 @@ std::optional<PacketTooBig> UdpSocket::poll_packet_too_big(std::span<std::byte> 
       break;
     }
     if (error->error_number == EMSGSIZE) {
-      return PacketTooBig{error->bytes, error->mtu, error->origin == QueuedError::Origin::local};
+      return PacketTooBig{error->bytes, error->mtu, error->is_local};
     }
   }
   return std::nullopt;

@@ -58,19 +58,15 @@ struct SendFailures {
 struct SegmentOptions {
   SocketAddress source;       ///< Unspecified: the kernel selects the IP address.
   SocketAddress destination;  ///< Unspecified: the connected address.
-  /// If true, a device that supports transmit timestamps queues a copy of the frame for poll_error.
-  bool requests_copy = false;
 };
 
 /// An entry of a socket's error queue.
 struct QueuedError {
-  enum class Origin : std::uint8_t { local, icmp, frame_copy };
-
-  Origin origin = Origin::local;
+  bool is_local = true;  ///< False for an ICMP error.
   int error_number = 0;
   std::size_t mtu = 0;        ///< With EMSGSIZE.
-  SocketAddress destination;  ///< Of the packet. Not set for `frame_copy`.
-  /// The start of the UDP payload for `icmp`, or of the frame for `frame_copy`.
+  SocketAddress destination;  ///< Of the packet.
+  /// The start of the UDP payload of an ICMP error.
   std::span<const std::byte> bytes;
 };
 
@@ -131,7 +127,7 @@ class UdpSocket {
  private:
   UdpSocket(FileDescriptor descriptor, const SocketAddress& local_address);
 
-  /// `sample` precedes the receive call that returned `timestamp`.
+  /// `sample` is the `current` of convert_timestamp.
   [[nodiscard]] TimePoint get_arrival_time(Duration timestamp, const ClockSample& sample);
 
   FileDescriptor descriptor_;

@@ -1,0 +1,119 @@
+#include "daemon/channels/receipt_tracker.h"
+
+namespace mpdgram::daemon {
+namespace {
+
+/// Lets the receipts of several threads or sockets of the application overtake each other.
+constexpr Duration kReorderTimeout = 20ms;
+/// An application that resumes after a pause catches up within this time.
+constexpr Duration kMinLagDuration = 50ms;
+
+}  // namespace
+
+ReceiptTracker::~ReceiptTracker() {
+  port_.read_receipts();
+  port_.remove_tracker(id_);
+  for (std::size_t index = 0; index < pending_.size(); ++index) {
+    settle_unconfirmed(pending_[index]);
+  }
+}
+
+receipts::Header ReceiptTracker::make_header(TimePoint now, const Delivery& delivery,
+                                             std::size_t batch_index) {
+  receipts::Header header = port_.make_header(notices_ != nullptr);
+  header.remaining_us = static_cast<std::uint32_t>((delivery.deadline - now) / 1us);
+  header.deadline_ns = static_cast<std::uint64_t>(delivery.deadline.time_since_epoch() / 1ns);
+  std::tie(header.token, nonces_[batch_index]) = port_.make_token(
+      id_, first_index_ + static_cast<std::uint32_t>(pending_.size() + batch_index));
+  return header;
+}
+
+void ReceiptTracker::add_datagrams(TimePoint now, std::span<const Delivery> deliveries) {
+  for (std::size_t index = 0; index < deliveries.size(); ++index) {
+    const Delivery& delivery = deliveries[index];
+    pending_.push_back({delivery.receipt, now, delivery.deadline, delivery.epoch, delivery.sequence,
+                        delivery.payload.size(), nonces_[index]});
+    monitor_.get_share().add_datagrams({1, delivery.payload.size()});
+  }
+}
+
+void ReceiptTracker::handle_receipt(TimePoint arrival_time, receipts::ReceiptType type,
+                                    std::uint32_t index, std::uint32_t nonce) {
+  const std::uint32_t offset = index - first_index_;
+  if (offset >= pending_.size() || pending_[offset].nonce != nonce || pending_[offset].is_settled) {
+    return;
+  }
+  PendingDatagram& datagram = pending_[offset];
+  const bool is_delivered =
+      type == receipts::ReceiptType::read && arrival_time <= datagram.deadline;
+  if (is_delivered) {
+    datagram.receipt.confirm();
+    ++counters_.forwarded;
+  } else if (type == receipts::ReceiptType::read) {
+    settle_unconfirmed(datagram);
+  } else {
+    counters_.count_drops(ChannelDropReason::application_expired);
+    if (notices_ != nullptr) {
+      notices_->add_notice({RecordType::gap, 1, datagram.epoch, datagram.sequence});
+    }
+  }
+  datagram.receipt = {};
+  datagram.is_settled = true;
+  monitor_.get_consumer().receipt_time.store(arrival_time, std::memory_order_relaxed);
+  release_share(arrival_time, offset + 1, !is_delivered);
+  remove_settled_datagrams();
+}
+
+void ReceiptTracker::release_share(TimePoint now, std::size_t count, bool is_missed) {
+  const Duration wait = std::max(now - pending_[count - 1].send_time, Duration::zero());
+  min_wait_ = std::min(min_wait_, wait);
+  const bool is_prompt = wait < min_wait_ + ConsumerShare::kMinTargetWait;
+  ConsumerShare& share = monitor_.get_share();
+  const std::size_t lost_count = std::max(count - 1, answered_count_) - answered_count_;
+  share.add_losses(now, lost_count);
+  for (; answered_count_ < count; ++answered_count_) {
+    share.remove_datagrams({1, pending_[answered_count_].payload_size}, is_prompt);
+  }
+  lag_start_time_ = is_prompt ? kNever : std::min(lag_start_time_, now);
+  has_missed_ = !is_prompt && (has_missed_ || is_missed || lost_count > 0);
+  // A window would only add to the losses of an application that no other robot shares.
+  if (now - kMinLagDuration >= lag_start_time_ && (has_missed_ || share.exceeds_burst()) &&
+      share.has_other_flows()) {
+    share.start_window(now);
+  }
+}
+
+void ReceiptTracker::handle_timeouts(TimePoint now) {
+  for (; expired_count_ < pending_.size() && now > pending_[expired_count_].deadline;
+       ++expired_count_) {
+    // No application may use the datagram any more, so a planned move need not wait for it.
+    Receipt& receipt = pending_[expired_count_].receipt;
+    receipt = receipt.make_relay_copy();
+  }
+  while (!pending_.empty() && now > pending_.front().deadline +
+                                        (answered_count_ > 0 ? kReorderTimeout : kReportTimeout)) {
+    settle_unconfirmed(pending_.front());
+    remove_settled_datagrams();
+  }
+}
+
+void ReceiptTracker::settle_unconfirmed(PendingDatagram& datagram) {
+  if (!std::exchange(datagram.is_settled, true)) {
+    datagram.receipt.mark_unknown();
+    counters_.count_drops(ChannelDropReason::unconfirmed);
+  }
+}
+
+void ReceiptTracker::remove_settled_datagrams() {
+  for (; !pending_.empty() && pending_.front().is_settled; ++first_index_) {
+    const PendingDatagram datagram = pending_.pop_front();
+    if (answered_count_ == 0) {
+      monitor_.get_share().remove_datagrams({1, datagram.payload_size}, false);
+    }
+    for (std::size_t* const count : {&answered_count_, &expired_count_}) {
+      *count -= std::min<std::size_t>(*count, 1);
+    }
+  }
+}
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "daemon/channels/consumer_monitor.h"
+#include "daemon/channels/delivery.h"
+#include "daemon/channels/notice_queue.h"
+#include "daemon/channels/receipt_port.h"
+
+namespace mpdgram::daemon {
+
+/// The datagrams of one flow that wait for the application's receipts.
+///
+/// A datagram is delivered if its receipt arrives by its deadline, which proves a read in time
+/// without trusting the application's clock. It is a gap if the application reports it as expired,
+/// and otherwise unknown.
+class ReceiptTracker {
+ public:
+  /// After the deadline, a paused application has this long to report a datagram as expired. The
+  /// outcomes of the connection's later datagrams wait as long.
+  static constexpr Duration kReportTimeout = 1250ms;
+
+  /// `notices` is null without a header. The arguments must outlive the tracker.
+  ReceiptTracker(ReceiptPort& port, ConsumerMonitor& monitor, ChannelCounters& counters,
+                 NoticeQueue* notices)
+      : port_(port), monitor_(monitor), counters_(counters), notices_(notices) {}
+  ReceiptTracker(const ReceiptTracker&) = delete;
+  ReceiptTracker& operator=(const ReceiptTracker&) = delete;
+  ~ReceiptTracker();
+
+  /// Returns the header of `delivery`, which has `batch_index` in the next send call.
+  [[nodiscard]] receipts::Header make_header(TimePoint now, const Delivery& delivery,
+                                             std::size_t batch_index);
+  /// Follows that call if it may have sent any of `deliveries`.
+  void add_datagrams(TimePoint now, std::span<const Delivery> deliveries);
+  void handle_receipt(TimePoint arrival_time, receipts::ReceiptType type, std::uint32_t index,
+                      std::uint32_t nonce);
+  /// Every receipt that had arrived by `now` must have been handled.
+  void handle_timeouts(TimePoint now);
+  [[nodiscard]] bool is_empty() const { return pending_.empty(); }
+
+ private:
+  struct PendingDatagram {
+    Receipt receipt;
+    TimePoint send_time;
+    TimePoint deadline;
+    Epoch epoch = 0;
+    SequenceNumber sequence = 0;
+    std::size_t payload_size = 0;
+    std::uint32_t nonce = 0;
+    bool is_settled = false;
+  };
+
+  void settle_unconfirmed(PendingDatagram& datagram);
+  /// Updates the flow's share for the first `count` of `pending_`, which have left the socket.
+  void release_share(TimePoint now, std::size_t count, bool is_missed);
+  void remove_settled_datagrams();
+
+  ReceiptPort& port_;
+  ConsumerMonitor& monitor_;
+  ChannelCounters& counters_;
+  NoticeQueue* notices_;
+  std::uint32_t id_ = port_.add_tracker(*this);
+  std::array<std::uint32_t, io::kMaxSegmentCount> nonces_{};  ///< Of the next send call.
+  RingQueue<PendingDatagram> pending_;
+  std::uint32_t first_index_ = 0;  ///< Of `pending_`. It wraps around.
+  // The numbers of leading `pending_` that a receipt has reached or passed, and whose deadline
+  // has passed.
+  std::size_t answered_count_ = 0;
+  std::size_t expired_count_ = 0;
+  Duration min_wait_ = Duration::max();  ///< Approximates the round trip to the application.
+  TimePoint lag_start_time_ = kNever;    ///< The first of the latest consecutive slow receipts.
+  bool has_missed_ = false;              ///< Since `lag_start_time_`.
+};
+
+}  // namespace mpdgram::daemon
