@@ -6,13 +6,15 @@ from dataclasses import dataclass, field
 from tools.promise_check import log_reader, records
 from tools.promise_check.history import History, Stream, is_operator
 from tools.promise_check.plan import (EXEMPT_CHANNEL, LEASED_ROBOT, MESSAGE_CHANNEL, NODES,
-                                      SUPERVISOR, Plan)
+                                      SUPERVISOR, ApplicationKind, Plan)
 
 # The phases start at 20 s (restarts), 40 s (crashes), 50 s (faults), 80 s (recovery) and 111 s.
-PLAN = Plan(seed=1, start_time=0.0, fault_phase_s=30.0)
+PLAN = Plan(seed=3, start_time=0.0, fault_phase_s=30.0)
 SHUTDOWN_TIME = 117.5
 TRANSIT_S = 0.12
 COMMAND_CHANNEL = 3
+LOG_KINDS = {"delivered": log_reader.DELIVERED, "forwarded": log_reader.FORWARDED,
+             "not_delivered": log_reader.GAP}
 
 
 def list_times(start_time: float, end_time: float, rate: float) -> list[float]:
@@ -92,16 +94,18 @@ class HistoryBuilder:
             else:
                 history.deliveries.append(records.Delivery(
                     *position, sender, offer.payload_id, channel, offer.checksum, TRANSIT_S + 0.02,
-                    arrival_time + 0.015, arrival_time + 0.016))
-        is_acknowledged = is_acknowledged and not is_lost
-        kinds = [(transmitter, log_reader.SENT),
-                 (receiver, log_reader.GAP if is_lost else log_reader.DELIVERED)]
+                    arrival_time + 0.015, arrival_time + 0.016, None, 0.01, arrival_time + 0.017,
+                    arrival_time + 0.018))
+        is_plain = PLAN.get_application_kind(receiver) == ApplicationKind.PLAIN_SOCKET
+        resolution = "not_delivered" if is_lost else "forwarded" if is_plain else "delivered"
+        outcome = resolution if is_acknowledged and not is_lost else "unknown"
+        is_acknowledged = outcome == "delivered"
+        kinds = [(transmitter, log_reader.SENT), (receiver, LOG_KINDS[resolution])]
         for node, kind in kinds + [(transmitter, log_reader.ACKNOWLEDGED)] * is_acknowledged:
             history.log_entries.add(
                 log_reader.LogEntry(connection.get_logged_connection(node), kind, sequence))
         reported_sequence = offer.payload_id if is_operator(sender) else sequence
         if not is_acknowledged:
-            resolution = "not_delivered" if is_lost else "delivered"
             history.resolutions[
                 Stream(connection.robot, connection.epoch, is_uplink), sequence] = resolution
             if is_operator(sender):
@@ -109,7 +113,7 @@ class HistoryBuilder:
         if not NODES[sender].has_udp_channels():
             history.outcomes.append(records.Outcome(
                 sender, connection.robot, connection.epoch, reported_sequence, NODES[sender].index,
-                offer.payload_id, "delivered" if is_acknowledged else "unknown", time + 0.2))
+                offer.payload_id, outcome, time + 0.2))
 
     def add_traffic(self, connection: Connection, start_time: float, end_time: float) -> None:
         """Add datagrams in both directions. One in ten is lost, and one lacks its report."""

@@ -9,10 +9,10 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
-from . import (control_checks, delivery_checks, move_checks, outcome_checks, relay_checks,
-               timing_checks)
+from . import (control_checks, delivery_checks, move_checks, outcome_checks, receipt_checks,
+               relay_checks, timing_checks)
 from .history import History, is_operator
-from .log_reader import DELIVERED
+from .log_reader import DELIVERED, FORWARDED
 from .plan import LEASED_ROBOT, SUPERVISOR
 
 Mutation = Callable[[History], History]
@@ -42,6 +42,12 @@ def swap_log_kinds(history: History) -> History:
     """Turn logged deliveries into gaps, and gaps into deliveries."""
     return replace(history, log_entries={
         entry._replace(kind=1 - entry.kind) if entry.kind < 2 and entry.sequence < 50 else entry
+        for entry in history.log_entries})
+
+
+def change_log_kind(old_kind: int, new_kind: int) -> Mutation:
+    return lambda history: replace(history, log_entries={
+        entry._replace(kind=new_kind) if entry.kind == old_kind else entry
         for entry in history.log_entries})
 
 
@@ -148,13 +154,21 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     outcome_checks.check_refused_was_not_sent:
         change_field("outcomes", "outcome", lambda _: "refused"),
     outcome_checks.check_log_is_accurate: swap_log_kinds,
-    outcome_checks.check_log_is_complete: swap_log_kinds,
     outcome_checks.check_reconcile: lambda history: replace(
         history, resolutions=dict.fromkeys(history.resolutions, "not_delivered")),
     outcome_checks.check_one_reset: remove_records("events", lambda event: event.kind == "reset"),
     outcome_checks.check_client_resets:
         remove_records("events", lambda event: event.kind == "reset"),
     outcome_checks.check_no_crash: change_field("exits", "status", lambda _: -11),
+    receipt_checks.check_delivered_was_read_in_time:
+        change_field("deliveries", "read_time", lambda delivery: delivery.read_time + 0.15),
+    receipt_checks.check_plain_socket_is_never_delivered: change_log_kind(FORWARDED, DELIVERED),
+    receipt_checks.check_forwarded_was_sent_in_time:
+        change_field("deliveries", "time", lambda delivery: delivery.time + 0.15),
+    receipt_checks.check_forwarded_was_logged: change_log_kind(FORWARDED, DELIVERED),
+    receipt_checks.check_exec_reads_nothing_late:
+        change_field("deliveries", "read_time", lambda delivery: delivery.read_time + 0.15),
+    receipt_checks.check_log_is_complete: swap_log_kinds,
 }
 
 TIMING_CHECKS: dict[Callable[[History], timing_checks.Measurement], Mutation] = {
@@ -183,5 +197,6 @@ TIMING_CHECKS: dict[Callable[[History], timing_checks.Measurement], Mutation] = 
     timing_checks.measure_missing_writable_ratio: remove_records("events", lambda _: True),
     timing_checks.measure_unrecovered_flow_ratio:
         remove_records("deliveries", lambda delivery: delivery.node == "robot-0"),
+    timing_checks.measure_unlogged_read_ratio: swap_log_kinds,
     timing_checks.measure_late_tail_gap_count: remove_tail_gaps,
 }

@@ -4,8 +4,8 @@ import json
 import subprocess
 from pathlib import Path
 
-from .plan import (CHANNELS, EXEMPT_CHANNEL, LEASED_ROBOT, NODES, PATH_COUNT, SUPERVISOR, Node,
-                   Role, format_address, list_gateways, list_nodes)
+from .plan import (CHANNELS, EXEMPT_CHANNEL, LEASED_ROBOT, NODES, PATH_COUNT, SUPERVISOR,
+                   ApplicationKind, Node, Role, format_address, list_gateways, list_nodes)
 
 
 def create_keys(binary: Path) -> None:
@@ -26,7 +26,7 @@ def read_public_key(node: Node) -> str:
     return Path(f"{node.name}.pub").read_text()
 
 
-def make_daemon_arguments(node: Node) -> list[str]:
+def make_daemon_arguments(node: Node, kind: ApplicationKind) -> list[str]:
     arguments = [node.role.value, f"--key={node.name}.key", f"--state-dir=state/{node.name}"]
     for channel_id, channel in CHANNELS.items() if node.has_udp_channels() else ():
         setting = (f"--channel=id={channel_id},header=true,priority={channel.priority},"
@@ -34,6 +34,8 @@ def make_daemon_arguments(node: Node) -> list[str]:
                    f"forward={format_address(node.get_application_address())}")
         if node.role != Role.GATEWAY:
             setting += f",listen={format_address(node.get_channel_address(channel_id))}"
+        if kind != ApplicationKind.PLAIN_SOCKET:
+            setting += ",receipts=true"
         arguments.append(setting)
     if node.role == Role.GATEWAY:
         return [*arguments, f"--listen={format_address(node.get_listen_address())}",

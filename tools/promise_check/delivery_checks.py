@@ -114,7 +114,7 @@ def check_gaps_are_exclusive(history: History) -> Iterator[str]:
 
 def check_gaps_are_complete(history: History) -> Iterator[str]:
     """A receiver that lived until the reset has accounted for every number up to its last one."""
-    positions = history.deliveries_by_position.keys() | history.gaps_by_position.keys()
+    positions = history.read_positions | history.gaps_by_position.keys()
     resets = history.get_events("reset")
     for stream, sequence in positions:
         # Lease messages use sequence numbers that no application sees.
@@ -129,7 +129,7 @@ def list_missing_gaps(history: History, end_time: float) -> Iterator[Position]:
     streams = {
         stream for stream, event in history.get_events("connected").items()
         if (resets.get(stream) or history.find_exit(event.node, event.time)).time >= end_time}
-    for position in history.transmitted_positions - history.deliveries_by_position.keys():
+    for position in history.transmitted_positions - history.read_positions:
         if position[0] in streams and position[0].robot != LEASED_ROBOT:
             gap = history.gaps_by_position.get(position)
             if not gap or gap.time >= end_time:

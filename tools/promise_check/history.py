@@ -24,7 +24,7 @@ class Stream(NamedTuple):
 Position = tuple[Stream, int]
 CommandId = tuple[str, int | None]  # An operator, and the sequence number in its outcome.
 ConnectionRecord = (records.Delivery | records.Gap | records.Outcome | records.ConnectionEvent
-                    | log_reader.LoggedConnection)
+                    | records.Discard | log_reader.LoggedConnection)
 
 
 def get_incoming_stream(record: ConnectionRecord) -> Stream:
@@ -57,7 +57,7 @@ class History:
     events: list[records.ConnectionEvent]
     packets: list[records.DataPacket]
     faults: list[records.AppliedFault]
-    scheduling_delays: list[records.SchedulingDelay]
+    discards: list[records.Discard]
     exits: list[records.ProcessExit]
     client_kills: list[records.ClientKill]
     log_entries: set[log_reader.LogEntry]
@@ -92,6 +92,20 @@ class History:
                 for gap in self.gaps if not is_operator(gap.node)}
 
     @cached_property
+    def read_positions(self) -> set[Position]:
+        """Includes what an application has discarded itself, and so knows of without a gap."""
+        return self.deliveries_by_position.keys() | {
+            (get_incoming_stream(discard), discard.sequence)
+            for discard in self.discards if not is_operator(discard.node)}
+
+    @cached_property
+    def deliveries_by_payload(self) -> dict[int, list[records.Delivery]]:
+        deliveries = defaultdict(list)
+        for delivery in self.deliveries:
+            deliveries[delivery.payload_id].append(delivery)
+        return dict(deliveries)
+
+    @cached_property
     def transmitted_positions(self) -> set[Position]:
         """The datagrams that a relay saw, on the connections that some log identifies."""
         connections = {entry.connection.connection_id: entry.connection
@@ -118,6 +132,9 @@ class History:
         """Return the positions that the receivers logged with the record type `kind`."""
         return {(get_incoming_stream(entry.connection), entry.sequence)
                 for entry in self.log_entries if entry.kind == kind}
+
+    def find_send_result(self, outcome: records.Outcome) -> records.SendResult | None:
+        return self.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
 
     def find_exit(self, node: str, time: float) -> records.ProcessExit:
         """Return the exit of the endpoint process that `node` ran at `time`."""
@@ -167,6 +184,6 @@ def load_history(plan: Plan) -> History:
     return History(
         plan, groups[records.Offer], groups[records.SendResult], groups[records.Delivery],
         groups[records.Gap], groups[records.Outcome], groups[records.ConnectionEvent],
-        groups[records.DataPacket], groups[records.AppliedFault], groups[records.SchedulingDelay],
+        groups[records.DataPacket], groups[records.AppliedFault], groups[records.Discard],
         groups[records.ProcessExit], groups[records.ClientKill], log_entries, relayed_datagrams,
         min((shutdown.time for shutdown in groups[records.Shutdown]), default=math.inf))

@@ -8,16 +8,14 @@ import shutil
 import socket
 import subprocess
 import sys
-import threading
 import time
 from pathlib import Path
 from signal import Signals
 
 from .builds import Builds
 from .daemon_config import make_daemon_arguments
-from .plan import SUPERVISOR, Fault, FaultKind, Node, Plan, Role
+from .plan import SUPERVISOR, ApplicationKind, Fault, FaultKind, Node, Plan, Role
 from .records import AppliedFault, ClientKill, ProcessExit, Recorder
-from .scheduling import record_scheduling_delays
 
 PROCESS_TIMEOUT_S = 120
 LAUNCH_IDS_PER_NODE = 10000
@@ -39,6 +37,7 @@ class Injector:
         self._application_start_counts = itertools.count()
         self._plan = plan
         self._node = node
+        self._application_kind = plan.get_application_kind(node.name)
         self._recorder = Recorder(f"injector-{node.name}")
         self._generator = plan.make_generator("injector", node.name)
         self._launch_ids = itertools.count(node.index * LAUNCH_IDS_PER_NODE)
@@ -165,25 +164,24 @@ class Injector:
         if not self._node.is_daemon:
             return self._start_child("library", self._launch_id, build_directory)
         self._binary: Path = build_directory / "mpdgram"
-        process = self._start_process(
-            build_directory, str(self._binary), *make_daemon_arguments(self._node))
-        if self._node.has_udp_channels() and self._node.role != Role.OPERATOR:
-            threading.Thread(target=record_scheduling_delays,
-                             args=(process, self._node.name, self._launch_id)).start()
-        return process
+        return self._start_process(build_directory, str(self._binary),
+                                   *make_daemon_arguments(self._node, self._application_kind))
 
     def _start_child(self, kind: str, launch_id: int,
                      build_directory: Path) -> "subprocess.Popen[bytes]":
-        process = self._start_process(build_directory, sys.executable, "-m", f"{__package__}.child",
-                                      kind, self._node.name, str(launch_id))
+        command = [sys.executable, "-m", f"{__package__}.child", kind, self._node.name,
+                   str(launch_id)]
+        if kind == "channel" and self._application_kind == ApplicationKind.EXEC:
+            command[:0] = [str(build_directory / "mpdgram"), "exec", "--"]
+        process = self._start_process(build_directory, *command)
         if not process.stdout or not process.stdout.readline():
             raise ChildProcessError(f"the {kind} process of {self._node.name} did not start")
         return process
 
     def _start_process(self, build_directory: Path, *command: str) -> "subprocess.Popen[bytes]":
-        # A local client must have the clock of its daemon.
-        offset_s = (self._node.index * 1000 if self._node.has_client
-                    else self._generator.randrange(1_000_000))
+        # An application that checks deadlines must have the clock of its daemon.
+        shares_clock = self._node.has_client or self._application_kind == ApplicationKind.EXEC
+        offset_s = self._node.index * 1000 if shares_clock else self._generator.randrange(1_000_000)
         with open(f"{self._node.name}.stderr", "ab") as log:
             # The process inherits Python's ignored SIGXFSZ, so a write over the limit only fails.
             return subprocess.Popen(

@@ -162,11 +162,12 @@ class LibraryApplication:
             for sequence in range(event.first_sequence, event.first_sequence + event.count):
                 self._recorder.write_record(records.Gap(*connection, sequence, now))
         elif isinstance(event, mpdgram.OutcomeReport):
+            outcome = "forwarded" if event.is_forwarded else event.outcome.name.lower()
             for offset in range(event.count):
                 self._recorder.write_record(records.Outcome(
                     *connection,
                     None if event.first_sequence is None else event.first_sequence + offset,
-                    self._launch_id, event.first_send_id + offset, event.outcome.name.lower(), now))
+                    self._launch_id, event.first_send_id + offset, outcome, now))
         elif isinstance(event, (mpdgram.Connected, mpdgram.Reset, mpdgram.Writable)):
             kind = type(event).__name__.lower()
             self._recorder.write_record(records.ConnectionEvent(

@@ -10,6 +10,7 @@ from typing import NamedTuple
 SEGMENT_HEADER = struct.Struct(">8sHBHQQQI")
 FRAME_HEADER = struct.Struct(">IIH")
 DELIVERED, GAP, SENT, ACKNOWLEDGED, REFUSED, OPENED, CLOSED, EVENT = range(8)
+FORWARDED = 0x40  # DELIVERED with this tag bit.
 IMPLIED_CONNECTION, IMPLIED_SEQUENCE, IMPLIED_SEND_ID = 0x08, 0x10, 0x20
 NAMES_CLIENT, LISTS_COUNTERS = 0x40, 0xC0
 KEY_SIZE = 32
@@ -92,6 +93,7 @@ class SegmentReader:
             else:
                 first_sequence = end_sequence if tag & IMPLIED_SEQUENCE else read_integer(stream)
                 end_sequence = first_sequence + count_or_reason
+                kind = tag & FORWARDED if kind == DELIVERED else kind
                 for sequence in range(first_sequence, end_sequence):
                     yield LogEntry(self._connections[number], kind, sequence)
             if kind == SENT and tag & LISTS_COUNTERS == LISTS_COUNTERS:

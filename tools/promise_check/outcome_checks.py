@@ -1,20 +1,13 @@
 """Safety checks of outcomes, logs and resets. Each yields its violations."""
 
-import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
 
-from . import log_reader, records
+from . import log_reader
 from .delivery_checks import find_repetitions
 from .history import (History, get_incoming_stream, get_outgoing_stream, is_operator,
                       sees_whole_connections)
-from .plan import CHANNELS, LEASED_ROBOT, NODES
-
-MAX_READ_DELAY_S = 0.05  # Of an application that is running.
-READ_TIMEOUT_S = 1.25 - MAX_READ_DELAY_S  # A daemon waits 1.25 s for a read.
-MAX_OVERDUE_SEND_COUNT = 3  # Send calls that a pause or an unmeasured delay makes late.
-MAX_SEND_CALL_S = 0.015  # Of a daemon that is not paused. Covers delays that go unmeasured.
-MAX_SEND_CPU_TIME_S = 0.001
+from .plan import LEASED_ROBOT, NODES
 
 
 def check_one_outcome(history: History) -> Iterator[str]:
@@ -36,7 +29,7 @@ def check_acknowledged_was_received(history: History) -> Iterator[str]:
     for outcome in history.outcomes:
         if outcome.outcome != "delivered":
             continue
-        result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
+        result = history.find_send_result(outcome)
         if not result or not (delivery := deliveries.get(result.payload_id)):
             yield f"{outcome} has no delivery"
         elif not is_operator(outcome.node) and (
@@ -73,7 +66,8 @@ def check_refused_was_not_sent(history: History) -> Iterator[str]:
 
 
 def check_log_is_accurate(history: History) -> Iterator[str]:
-    logged = history.get_logged_positions(log_reader.DELIVERED)
+    logged = (history.get_logged_positions(log_reader.DELIVERED)
+              | history.get_logged_positions(log_reader.FORWARDED))
     received = history.deliveries_by_position.keys()
     for position in history.get_logged_positions(log_reader.GAP) & received:
         yield f"{position} was delivered, and logged as a gap"
@@ -83,88 +77,31 @@ def check_log_is_accurate(history: History) -> Iterator[str]:
             yield f"{stream}: {sequence} was logged, and not delivered"
 
 
-def is_read_too_late(history: History, delivery: records.Delivery) -> bool:
-    """Return whether `delivery` entered the socket of a UDP application that stayed paused."""
-    return NODES[delivery.node].has_udp_channels() and any(
-        fault.node == delivery.node and fault.kind == "PAUSE_APPLICATION"
-        and fault.start_time - MAX_READ_DELAY_S < delivery.time < fault.end_time - READ_TIMEOUT_S
-        for fault in history.faults)
-
-
-def get_pause_duration(history: History, delivery: records.Delivery) -> float:
-    """Return for how long the node of `delivery` was paused right after it, or 0."""
-    return max((fault.end_time - fault.start_time for fault in history.faults
-                if fault.node == delivery.node and fault.kind == "PAUSE"
-                and delivery.earliest_time - MAX_READ_DELAY_S < fault.start_time
-                < delivery.time + MAX_READ_DELAY_S), default=0.0)
-
-
-def get_max_call_duration(history: History, delivery: records.Delivery) -> float:
-    """Return the time between the send calls that one thread made before and after `delivery`."""
-    next_time = min(
-        (other.time for other in history.deliveries if other.time > delivery.time
-         and other.node == delivery.node and other.robot == delivery.robot),
-        default=math.inf)
-    return next_time - delivery.earliest_time + MAX_SEND_CPU_TIME_S
-
-
-def get_scheduling_delay(history: History, node: str, time: float) -> float:
-    """Return for how long a thread of `node` can have waited for a core next to `time`."""
-    return sum(delay.duration_s for delay in history.scheduling_delays if delay.node == node
-               and delay.start_time - delay.duration_s - MAX_SEND_CALL_S < time
-               < delay.end_time + MAX_SEND_CALL_S)
-
-
-def check_log_is_complete(history: History) -> Iterator[str]:
-    """A process that exits in order, and whose disk worked, has logged all of its deliveries."""
-    streams = {stream for stream, event in history.get_events("connected").items()
-               if history.has_complete_log(event.node, event.time, event.time)}
-    logged = history.get_logged_positions(log_reader.DELIVERED)
-    send_calls = defaultdict(list)
-    for delivery in history.deliveries:
-        send_calls[delivery.node, delivery.time].append(delivery)
-    overdue_sends = set()
-    for position in history.deliveries_by_position.keys() - logged:
-        delivery = history.deliveries_by_position[position]
-        if position[0] not in streams or is_read_too_late(history, delivery):
-            continue
-        if NODES[delivery.node].has_udp_channels():
-            pause_s = get_pause_duration(history, delivery)
-            if pause_s > READ_TIMEOUT_S:
-                continue  # The daemon cannot tell whether the read was in time.
-            # Nor can it if the first deadline of a send call passes during that call.
-            remaining_s = min(CHANNELS[other.channel].lifetime_s - other.age_bound_s
-                              for other in send_calls[delivery.node, delivery.time])
-            max_call_s = get_max_call_duration(history, delivery)
-            delay_s = get_scheduling_delay(history, delivery.node, delivery.time)
-            if remaining_s < min(max_call_s, delay_s + MAX_SEND_CPU_TIME_S):
-                continue
-            if remaining_s < min(max_call_s, pause_s + delay_s + MAX_SEND_CALL_S):
-                overdue_sends.add((delivery.node, delivery.time))
-                if len(overdue_sends) <= MAX_OVERDUE_SEND_COUNT:
-                    continue
-        yield f"{position} was delivered, and not logged"
-
-
 def check_reconcile(history: History) -> Iterator[str]:
     if history.reconcile_status != 0:
         yield f"the exit status is {history.reconcile_status}; see reconcile.stderr"
     delivered = history.get_logged_positions(log_reader.DELIVERED)
+    forwarded = history.get_logged_positions(log_reader.FORWARDED)
     gaps = history.get_logged_positions(log_reader.GAP)
     end_sequences = dict(history.get_logged_positions(log_reader.CLOSED))
     sent, acknowledged = (
         {(get_outgoing_stream(entry.connection), entry.sequence) for entry in history.log_entries
          if entry.kind == kind} for kind in (log_reader.SENT, log_reader.ACKNOWLEDGED))
-    for position in ((sent | delivered) - acknowledged) | history.resolutions.keys():
+    sender_streams = {get_outgoing_stream(entry.connection) for entry in history.log_entries}
+    for position in ((sent | delivered | forwarded) - acknowledged) | history.resolutions.keys():
         stream, sequence = position
         expected = "indeterminate"
-        if position in delivered:
-            expected = "delivered"
+        if position in delivered:  # A sender can crash before it has logged a connection.
+            is_received = (stream not in sender_streams
+                           and history.resolutions.get(position) == "received")
+            expected = "received" if is_received else "delivered"
+        elif position in forwarded:
+            expected = "forwarded"
         elif position in gaps or sequence >= end_sequences.get(stream, sequence + 1):
             expected = "not_delivered"
         resolution = history.resolutions.get(position)
         if (expected == "indeterminate" and position in history.relayed_positions
-                and resolution in ("delivered", "not_delivered")):
+                and resolution in ("delivered", "forwarded", "not_delivered")):
             expected = resolution  # check_reconciled_relayed_datagrams verifies it.
         if stream.robot in NODES and resolution != expected:
             yield f"{position} is resolved as {resolution}, expected {expected}"

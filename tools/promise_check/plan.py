@@ -43,6 +43,16 @@ class Role(enum.Enum):
     OPERATOR = "operator"
 
 
+class ApplicationKind(enum.Enum):
+    ENDPOINT = enum.auto()  # A local client, or a program with the library.
+    PLAIN_SOCKET = enum.auto()
+    RECEIPTS = enum.auto()  # Handles the header of `receipts = true` itself.
+    EXEC = enum.auto()  # The program of PLAIN_SOCKET, under `mpdgram exec`.
+
+
+UDP_KINDS = (ApplicationKind.PLAIN_SOCKET, ApplicationKind.RECEIPTS, ApplicationKind.EXEC)
+
+
 class FaultKind(enum.Enum):
     KILL = enum.auto()
     KILL_WITH_EMPTY_STATE = enum.auto()
@@ -176,6 +186,13 @@ class Plan:
 
     def make_generator(self, *labels: object) -> random.Random:
         return random.Random(repr((self.seed, labels)))
+
+    def get_application_kind(self, node_name: str) -> ApplicationKind:
+        """Each seed has every kind, and three consecutive seeds have each on every node."""
+        node = NODES[node_name]
+        if not node.has_udp_channels():
+            return ApplicationKind.ENDPOINT
+        return UDP_KINDS[(node.index + self.seed) % len(UDP_KINDS)]
 
     def is_fault_phase(self, time: float) -> bool:
         return self.fault_start_time <= time < self.fault_end_time

@@ -1,6 +1,7 @@
 """What applications, relays and the fault injector observe, and the files that store it."""
 
 import json
+import math
 import mmap
 from collections.abc import Iterator
 from pathlib import Path
@@ -49,6 +50,19 @@ class Delivery(NamedTuple):
     earliest_time: float
     time: float
     batch_flags: list[bool] | None = None  # As in SendResult.
+    # The rest is for a UDP application, whose `time` is the arrival in its socket.
+    remaining_lifetime_s: float = 0  # From the header.
+    read_time: float = 0  # Precedes the receive call, or with RECEIPTS the receipt.
+    receipt_time: float = math.inf  # Follows the receipt, if there is one.
+
+
+class Discard(NamedTuple):
+    """An application with RECEIPTS has found a datagram expired, and has reported that."""
+
+    node: str
+    robot: str
+    epoch: int
+    sequence: int
 
 
 class Gap(NamedTuple):
@@ -60,6 +74,8 @@ class Gap(NamedTuple):
 
 
 class Outcome(NamedTuple):
+    """`outcome` is "delivered", "refused", "unknown", or "forwarded" for `is_forwarded`."""
+
     node: str
     robot: str
     epoch: int
@@ -105,15 +121,6 @@ class AppliedFault(NamedTuple):
     end_time: float
 
 
-class SchedulingDelay(NamedTuple):
-    """A thread's waits for a core that ended in this interval have lasted `duration_s` in total."""
-
-    node: str
-    start_time: float
-    end_time: float
-    duration_s: float
-
-
 class ProcessExit(NamedTuple):
     """`signal` is the name of the signal that the injector sent, if it sent one."""
 
@@ -135,7 +142,7 @@ class Shutdown(NamedTuple):
 
 
 Record = (Offer | SendResult | Delivery | Gap | Outcome | ConnectionEvent | DataPacket
-          | AppliedFault | SchedulingDelay | ProcessExit | ClientKill | Shutdown)
+          | AppliedFault | Discard | ProcessExit | ClientKill | Shutdown)
 
 
 class Recorder:

@@ -8,6 +8,7 @@ from itertools import pairwise
 
 from .history import History, Stream, is_operator
 from .plan import CHANNELS, LEASE_DURATION_S, LEASED_ROBOT, NODES
+from .receipt_checks import was_forwarded_in_time, was_read_in_time
 from .records import ConnectionEvent, Delivery, Gap, Offer, Outcome
 
 ACTIVITY_INTERVAL_S = 0.1
@@ -23,7 +24,7 @@ def group_transmitted_offers(history: History) -> dict[tuple[str, int], list[Off
     """Return the offers that a delivery or an outcome shows to have left, by node and channel."""
     payload_ids = {delivery.payload_id for delivery in history.deliveries}
     for outcome in history.outcomes:
-        result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
+        result = history.find_send_result(outcome)
         if result and outcome.outcome != "refused" and outcome.sequence:
             payload_ids.add(result.payload_id)
     offers = defaultdict(list)
@@ -72,17 +73,24 @@ def check_relayed_batch_flags(history: History) -> Iterator[str]:
             yield f"{delivery} has other batch flags than {result}"
 
 
+def is_resolution_true(history: History, payload_id: int, resolution: str | None) -> bool:
+    if resolution == "delivered":
+        return was_read_in_time(history, payload_id)
+    if resolution == "forwarded":
+        return was_forwarded_in_time(history, payload_id)
+    return resolution != "not_delivered" or payload_id not in history.deliveries_by_payload
+
+
 def check_reconciled_commands(history: History) -> Iterator[str]:
     """The row of an unknown command agrees with what the robot's application has read."""
-    payload_ids = {delivery.payload_id for delivery in history.deliveries}
     for outcome in history.outcomes:
-        result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
-        if result and outcome.outcome == "unknown" and is_operator(outcome.node):
+        result = history.find_send_result(outcome)
+        if result and outcome.outcome in ("unknown", "forwarded") and is_operator(outcome.node):
             resolution = history.command_resolutions.get((outcome.node, outcome.sequence))
             if resolution is None and outcome.sequence and history.has_complete_log(
                     outcome.node, result.capture_time, outcome.time):
                 yield f"{outcome} has no row"
-            if resolution == ("not_delivered" if result.payload_id in payload_ids else "delivered"):
+            if not is_resolution_true(history, result.payload_id, resolution):
                 yield f"{outcome} is falsely resolved as {resolution}"
 
 
@@ -98,7 +106,6 @@ def check_reconciled_relayed_datagrams(history: History) -> Iterator[str]:
                 (offer, result.capture_time + CHANNELS[offer.channel].lifetime_s))
     epochs = {entry.connection.connection_id: entry.connection.epoch
               for entry in history.log_entries if entry.connection.robot == LEASED_ROBOT}
-    read_ids = {delivery.payload_id for delivery in history.deliveries}
     offer_times = defaultdict(list)
     for (stream, sequence), delivery in history.deliveries_by_position.items():
         if stream.robot == LEASED_ROBOT and delivery.payload_id in history.offers_by_payload:
@@ -112,7 +119,7 @@ def check_reconciled_relayed_datagrams(history: History) -> Iterator[str]:
                                  if sequence < packet.sequence), default=0.0)
             if resolution != "indeterminate" and not any(
                     offer.time <= packet.time and min_send_time <= deadline
-                    and (offer.payload_id in read_ids) == (resolution == "delivered")
+                    and is_resolution_true(history, offer.payload_id, resolution)
                     for offer, deadline in offers_by_size[packet.end]):
                 yield f"{stream}: {packet.sequence} is falsely resolved as {resolution}"
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from .delivery_checks import find_idle_flows, list_missing_gaps
 from .history import History
 from .plan import CHANNELS, MESSAGE_CHANNEL, NODES, PATH_DEATH_OFFSETS_S, PATH_PHASE_S, Node, Role
+from .receipt_checks import list_unlogged_reads
 
 # Allows for the relays' greatest delay, and for scheduling.
 TIMEOUT_MARGIN_S = 1.0
@@ -65,6 +66,13 @@ def measure_late_handover_ratio(history: History) -> Measurement:
         if (result := history.results_by_payload.get(delivery.payload_id))], 0.0001)
 
 
+def measure_unlogged_read_ratio(history: History) -> Measurement:
+    """A deadline rarely passes during a send call, or between a read and its receipt."""
+    count = sum(not history.has_pause(delivery.node, delivery.earliest_time, delivery.read_time)
+                for delivery in list_unlogged_reads(history))
+    return Measurement(count / max(len(history.deliveries), 1), 0.0001, len(history.deliveries))
+
+
 def measure_stall_detection_delay_s(history: History) -> Measurement:
     """From the first to the last datagram that one daemon sent to a paused UDP application."""
     delays = []
@@ -102,7 +110,7 @@ def measure_reset_delay_s(history: History) -> Measurement:
 def measure_outcome_delay_s(history: History) -> Measurement:
     longest_delay_s = 0.0
     for outcome in history.outcomes:
-        result = history.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
+        result = history.find_send_result(outcome)
         if result and outcome.time - result.capture_time > longest_delay_s:
             if not history.has_pause(outcome.node, result.capture_time, outcome.time):
                 longest_delay_s = outcome.time - result.capture_time
