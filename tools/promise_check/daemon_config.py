@@ -4,6 +4,7 @@ import json
 import subprocess
 from pathlib import Path
 
+from .gateway_list import AUTHORITY_PATH, LIST_PATH
 from .plan import (CHANNELS, EXEMPT_CHANNEL, LEASED_ROBOT, NODES, PATH_COUNT, SUPERVISOR,
                    ApplicationKind, Node, Role, format_address, list_gateways, list_nodes)
 
@@ -19,11 +20,7 @@ def create_keys(binary: Path) -> None:
 
 def format_peer_line(node: Node) -> str:
     role = " supervisor" if node.name == SUPERVISOR else ""
-    return f"{node.name} {read_public_key(node)}{role}\n"
-
-
-def read_public_key(node: Node) -> str:
-    return Path(f"{node.name}.pub").read_text()
+    return f"{node.name} {node.read_public_key()}{role}\n"
 
 
 def make_daemon_arguments(node: Node, kind: ApplicationKind) -> list[str]:
@@ -37,9 +34,11 @@ def make_daemon_arguments(node: Node, kind: ApplicationKind) -> list[str]:
         if kind != ApplicationKind.PLAIN_SOCKET:
             setting += ",receipts=true"
         arguments.append(setting)
+    if node.role == Role.GATEWAY or node.get_robot_name() == LEASED_ROBOT:
+        arguments.append(f"--authority={AUTHORITY_PATH.read_text()}")
     if node.role == Role.GATEWAY:
         return [*arguments, f"--listen={format_address(node.get_listen_address())}",
-                "--robots=robots.txt", "--operators=operators.txt",
+                "--robots=robots.txt", "--operators=operators.txt", f"--gateways={LIST_PATH}",
                 f"--workers={min(node.index - 1, 2)}"]
     if node.role == Role.OPERATOR:
         arguments[1:1] = [LEASED_ROBOT, "--timeout-s=86400"]
@@ -48,7 +47,7 @@ def make_daemon_arguments(node: Node, kind: ApplicationKind) -> list[str]:
 
 def write_path_config(node: Node) -> Path:
     gateways = list_gateways(node)
-    addresses = [f"{read_public_key(gateway)}@{format_address(gateway.get_listen_address())}"
+    addresses = [f"{gateway.read_public_key()}@{format_address(gateway.get_listen_address())}"
                  for gateway in gateways]
     text = f"gateway = {json.dumps(addresses)}\n"
     if node.name == LEASED_ROBOT:

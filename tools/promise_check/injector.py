@@ -14,6 +14,7 @@ from signal import Signals
 
 from .builds import Builds
 from .daemon_config import make_daemon_arguments
+from .gateway_list import GatewayList
 from .plan import SUPERVISOR, ApplicationKind, Fault, FaultKind, Node, Plan, Role
 from .records import AppliedFault, ClientKill, ProcessExit, Recorder
 
@@ -31,8 +32,9 @@ def copy_live_file(source: str, destination: str) -> None:
 class Injector:
     _endpoint: "subprocess.Popen[bytes]"
 
-    def __init__(self, builds: Builds, plan: Plan, node: Node) -> None:
+    def __init__(self, builds: Builds, gateway_list: GatewayList, plan: Plan, node: Node) -> None:
         self._builds = builds
+        self._gateway_list = gateway_list
         self._endpoint_start_counts = itertools.count()
         self._application_start_counts = itertools.count()
         self._plan = plan
@@ -88,6 +90,10 @@ class Injector:
             self._recorder.write_record(ClientKill(self._application_launch_id))
             self._wait_until(fault.end_time)
             self._application = self._start_application()
+        elif fault.kind == FaultKind.REVOKE:
+            self._gateway_list.publish_list(self._node)
+            self._wait_until(fault.end_time)
+            self._gateway_list.publish_list(None)
         elif fault.kind == FaultKind.FULL_DISK:
             # A limit just above the newest segment's content also causes a partial write.
             segments = sorted(self._state_directory.rglob("*.mlog"))

@@ -5,7 +5,6 @@ import signal
 import threading
 import time
 import zlib
-from pathlib import Path
 from typing import Any
 
 import mpdgram
@@ -21,7 +20,7 @@ Endpoint = mpdgram.Robot | mpdgram.Gateway | mpdgram.Client
 
 
 def load_peer(node: Node) -> mpdgram.Peer:
-    return mpdgram.Peer(node.name, mpdgram.PublicKey.parse(Path(f"{node.name}.pub").read_text()))
+    return mpdgram.Peer(node.name, mpdgram.PublicKey.parse(node.read_public_key()))
 
 
 def draw_policy(node: Node, generator: random.Random) -> mpdgram.TransportPolicy:

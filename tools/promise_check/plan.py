@@ -4,6 +4,7 @@ import enum
 import random
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
 from typing import NamedTuple
 
 Address = tuple[str, int]
@@ -15,6 +16,8 @@ LEASE_DURATION_S = 3.0
 LEASED_ROBOT = "leased"
 SUPERVISOR = "supervisor"
 EXEMPT_CHANNEL = 1
+REVOKED_GATEWAY = "gateway-4"  # In every run. Other revocations are random.
+REVOCATION_DURATION_S = 4.0
 
 # The phases of a run, in seconds: path deaths only, a rolling restart of the gateways, a crash of
 # each gateway in turn, all faults, only PREEMPTION_FAULTS, no traffic.
@@ -64,6 +67,7 @@ class FaultKind(enum.Enum):
     SLOW_READER = enum.auto()
     PAUSE_APPLICATION = enum.auto()
     KILL_CLIENT = enum.auto()
+    REVOKE = enum.auto()  # In the signed gateway list, until a newer one reinstates the key.
 
 
 class Fault(NamedTuple):
@@ -102,8 +106,12 @@ class Node:
     def list_fault_kinds(self) -> list[FaultKind]:
         is_applicable = {FaultKind.SLOW_READER: not self.has_udp_channels(),
                          FaultKind.PAUSE_APPLICATION: self.is_daemon,
-                         FaultKind.KILL_CLIENT: self.has_client}
+                         FaultKind.KILL_CLIENT: self.has_client,
+                         FaultKind.REVOKE: self.is_daemon and self.role == Role.GATEWAY}
         return [kind for kind in FaultKind if is_applicable.get(kind, True)]
+
+    def read_public_key(self) -> str:
+        return Path(f"{self.name}.pub").read_text()
 
     def get_robot_name(self) -> str:
         """Return the robot whose traffic this robot or operator carries."""
@@ -215,6 +223,9 @@ class Plan:
         if node.has_udp_channels():  # Even the shortest run has stalled applications.
             end_time += 0.5
             yield Fault(FaultKind.PAUSE_APPLICATION, self.fault_start_time, end_time)
+        if node.name == REVOKED_GATEWAY:
+            end_time += REVOCATION_DURATION_S
+            yield Fault(FaultKind.REVOKE, end_time - REVOCATION_DURATION_S, end_time)
         while True:
             start_time = end_time + generator.uniform(1, 12)
             # These span the deadline, the failover time and the connection timeout.

@@ -19,6 +19,8 @@ MAX_REPLAY_DELAY_S = 8
 
 DCCP_DATA_TYPE = 2
 CONNECTION_ID_BYTES = slice(18, 26)
+MULTIPATH_OPTION_BYTE = 26  # A part of a gateway list is a Data packet with another option there.
+MULTIPATH_OPTION_TYPE = 46
 MP_SEQ_BYTES = slice(29, 35)
 DATAGRAM_FLAGS_BYTE = 51
 FRAGMENT_FLAG = 0x08
@@ -138,7 +140,8 @@ class Relay:
         is_uplink = udp_socket is route.robot_socket
         if is_uplink:
             route.robot_address = source
-        if packet[8] >> 1 & 0xF == DCCP_DATA_TYPE:
+        if (packet[8] >> 1 & 0xF == DCCP_DATA_TYPE
+                and packet[MULTIPATH_OPTION_BYTE] == MULTIPATH_OPTION_TYPE):
             self._recorder.write_record(parse_data_packet(packet, is_uplink))
             if now > self._plan.traffic_end_time - TAIL_LOSS_DURATION_S:
                 return
