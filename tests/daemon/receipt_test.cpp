@@ -83,6 +83,24 @@ TEST_F(ReceiptTest, ReportOfExpiryIsCountedGapWithNotice) {
   EXPECT_EQ(notice.text.substr(sizeof(receipts::Header)), encode_notice({RecordType::gap, 1}));
 }
 
+TEST_F(ReceiptTest, ReportAfterLongPauseCausesOneNoticeButNoLoggedGap) {
+  config.has_header = true;
+  open_channel();
+  for (SequenceNumber sequence = 0; sequence < 4; sequence += 2) {
+    write_datagram("expires");
+    run_for(1min);
+    const VirtualDatagram datagram = get_application().read_datagram().value();
+    run_for(1s);
+    send_receipt(write_and_read("fresh"));
+    send_receipt(datagram, ReceiptType::expired);
+    send_receipt(datagram, ReceiptType::expired);
+    run_for(11ms);
+    EXPECT_THAT(read_texts(),
+                ElementsAre(testing::EndsWith(encode_notice({RecordType::gap, 1, 0, sequence}))));
+  }
+  EXPECT_THAT(dispositions, ElementsAre(unknown, delivered, unknown, delivered));
+}
+
 TEST_F(ReceiptTest, FirstReceiptOfDatagramDecides) {
   open_channel();
   const std::array datagrams{write_and_read("a"), write_and_read("b"), write_and_read("c")};

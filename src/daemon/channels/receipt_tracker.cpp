@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kReorderTimeout = 20ms;
 /// An application that resumes after a pause catches up within this time.
 constexpr Duration kMinLagDuration = 50ms;
+/// A receive buffer of 8 MiB holds 3,640 datagrams of 1,200 bytes.
+constexpr std::size_t kMaxTimedOutCount = 4096;
 
 }  // namespace
 
@@ -20,7 +22,7 @@ ReceiptTracker::~ReceiptTracker() {
 
 receipts::Header ReceiptTracker::make_header(TimePoint now, const Delivery& delivery,
                                              std::size_t batch_index) {
-  receipts::Header header = port_.make_header(notices_ != nullptr);
+  receipts::Header header = port_.make_header(add_notice_ != nullptr);
   header.remaining_us = static_cast<std::uint32_t>((delivery.deadline - now) / 1us);
   header.deadline_ns = static_cast<std::uint64_t>(delivery.deadline.time_since_epoch() / 1ns);
   std::tie(header.token, nonces_[batch_index]) = port_.make_token(
@@ -39,6 +41,10 @@ void ReceiptTracker::add_datagrams(TimePoint now, std::span<const Delivery> deli
 
 void ReceiptTracker::handle_receipt(TimePoint arrival_time, receipts::ReceiptType type,
                                     std::uint32_t index, std::uint32_t nonce) {
+  if (const auto entry = timed_out_.extract({index, nonce});
+      entry && type == receipts::ReceiptType::expired) {
+    add_notice_({RecordType::gap, 1, entry.mapped().first, entry.mapped().second});
+  }
   const std::uint32_t offset = index - first_index_;
   if (offset >= pending_.size() || pending_[offset].nonce != nonce || pending_[offset].is_settled) {
     return;
@@ -53,12 +59,13 @@ void ReceiptTracker::handle_receipt(TimePoint arrival_time, receipts::ReceiptTyp
     settle_unconfirmed(datagram);
   } else {
     counters_.count_drops(ChannelDropReason::application_expired);
-    if (notices_ != nullptr) {
-      notices_->add_notice({RecordType::gap, 1, datagram.epoch, datagram.sequence});
+    if (add_notice_) {
+      add_notice_({RecordType::gap, 1, datagram.epoch, datagram.sequence});
     }
   }
   datagram.receipt = {};
   datagram.is_settled = true;
+  has_resumed_ = true;
   monitor_.get_consumer().receipt_time.store(arrival_time, std::memory_order_relaxed);
   release_share(arrival_time, offset + 1, !is_delivered);
   remove_settled_datagrams();
@@ -92,7 +99,14 @@ void ReceiptTracker::handle_timeouts(TimePoint now) {
   }
   while (!pending_.empty() && now > pending_.front().deadline +
                                         (answered_count_ > 0 ? kReorderTimeout : kReportTimeout)) {
-    settle_unconfirmed(pending_.front());
+    PendingDatagram& datagram = pending_.front();
+    if (answered_count_ == 0 && std::exchange(has_resumed_, false)) {
+      timed_out_.clear();
+    }
+    if (add_notice_ && answered_count_ == 0 && timed_out_.size() < kMaxTimedOutCount) {
+      timed_out_[{first_index_, datagram.nonce}] = {datagram.epoch, datagram.sequence};
+    }
+    settle_unconfirmed(datagram);
     remove_settled_datagrams();
   }
 }

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
+#include "daemon/channels/channel_header.h"
 #include "daemon/channels/consumer_monitor.h"
-#include "daemon/channels/delivery.h"
-#include "daemon/channels/notice_queue.h"
 #include "daemon/channels/receipt_port.h"
 
 namespace mpdgram::daemon {
@@ -18,10 +19,12 @@ class ReceiptTracker {
   /// outcomes of the connection's later datagrams wait as long.
   static constexpr Duration kReportTimeout = 1250ms;
 
-  /// `notices` is null without a header. The arguments must outlive the tracker.
+  using NoticeHandler = std::function<void(const HeaderRecord&)>;
+
+  /// `add_notice` is empty without a header. The other arguments must outlive the tracker.
   ReceiptTracker(ReceiptPort& port, ConsumerMonitor& monitor, ChannelCounters& counters,
-                 NoticeQueue* notices)
-      : port_(port), monitor_(monitor), counters_(counters), notices_(notices) {}
+                 NoticeHandler add_notice)
+      : port_(port), monitor_(monitor), counters_(counters), add_notice_(std::move(add_notice)) {}
   ReceiptTracker(const ReceiptTracker&) = delete;
   ReceiptTracker& operator=(const ReceiptTracker&) = delete;
   ~ReceiptTracker();
@@ -57,7 +60,7 @@ class ReceiptTracker {
   ReceiptPort& port_;
   ConsumerMonitor& monitor_;
   ChannelCounters& counters_;
-  NoticeQueue* notices_;
+  NoticeHandler add_notice_;
   std::uint32_t id_ = port_.add_tracker(*this);
   std::array<std::uint32_t, io::kMaxSegmentCount> nonces_{};  ///< Of the next send call.
   RingQueue<PendingDatagram> pending_;
@@ -66,6 +69,11 @@ class ReceiptTracker {
   // has passed.
   std::size_t answered_count_ = 0;
   std::size_t expired_count_ = 0;
+  /// The epoch and sequence number, by index and nonce, of the first datagrams that have timed out
+  /// in the application's latest pause. A report still causes a gap notice.
+  absl::btree_map<std::pair<std::uint32_t, std::uint32_t>, std::pair<Epoch, SequenceNumber>>
+      timed_out_;
+  bool has_resumed_ = false;             ///< Since the latest of them.
   Duration min_wait_ = Duration::max();  ///< Approximates the round trip to the application.
   TimePoint lag_start_time_ = kNever;    ///< The first of the latest consecutive slow receipts.
   bool has_missed_ = false;              ///< Since `lag_start_time_`.

@@ -37,9 +37,10 @@ void UdpEgress::set_destination(const SocketAddress& destination) {
   monitor_.emplace(host_, context_.worker.consumers, socket_.get_local_address(), destination,
                    config_.has_receipts);
   if (config_.has_receipts) {
-    receipts_ =
-        std::make_unique<ReceiptTracker>(context_.worker.receipt_port, *monitor_, context_.counters,
-                                         config_.has_header ? &notices_ : nullptr);
+    receipts_ = std::make_unique<ReceiptTracker>(
+        context_.worker.receipt_port, *monitor_, context_.counters,
+        config_.has_header ? std::bind_front(&UdpEgress::queue_notice, this)
+                           : ReceiptTracker::NoticeHandler{});
   }
   route_source_ = host_.find_route_source(destination);
   if (!config_.listen && !socket_.connect(destination)) {
@@ -188,8 +189,7 @@ void UdpEgress::handle_drop(const Delivery& delivery, ChannelDropReason reason) 
                     : std::string{to_string(reason)});
   }
   if (config_.has_header) {
-    notices_.add_notice({RecordType::gap, 1, delivery.epoch, delivery.sequence});
-    request_ticks();
+    queue_notice({RecordType::gap, 1, delivery.epoch, delivery.sequence});
   }
   if (reason == ChannelDropReason::expired) {
     write_pending_notices();
@@ -198,10 +198,14 @@ void UdpEgress::handle_drop(const Delivery& delivery, ChannelDropReason reason) 
 
 void UdpEgress::write_notice(const HeaderRecord& record) {
   if (config_.has_header && monitor_) {
-    notices_.add_notice(record);
+    queue_notice(record);
     write_pending_notices();
-    request_ticks();
   }
+}
+
+void UdpEgress::queue_notice(const HeaderRecord& record) {
+  notices_.add_notice(record);
+  request_ticks();
 }
 
 void UdpEgress::write_pending_notices() {

@@ -5,6 +5,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include "daemon/channels/notice_queue.h"
 #include "daemon/channels/port_set.h"
 #include "daemon/channels/receipt_tracker.h"
 #include "daemon/channels/refusal_log.h"
@@ -72,6 +73,7 @@ class UdpEgress : public EgressHook {
 
  private:
   void request_ticks();
+  void queue_notice(const HeaderRecord& record);
   void write_pending_notices();
   /// Returns false if the notice must stay in the queue.
   [[nodiscard]] bool write_first_notice();
