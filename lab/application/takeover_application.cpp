@@ -50,6 +50,11 @@ class HostApplication : public RecordingApplication, protected takeover::Host {
         read_channels_(make_channel_set(list_flow_channels(
             context.scenario,
             [&](const auto& flow) { return is_receiver(context.process.role, flow); }))),
+        plain_channels_(make_channel_set(list_flow_channels(
+            context.scenario,
+            [&](const scenario::Traffic& flow) {
+              return flow.has_plain_socket && is_receiver(context.process.role, flow);
+            }))),
         tick_time_(context.clock.get_true_time()) {}
 
   void run_once() override {
@@ -81,7 +86,11 @@ class HostApplication : public RecordingApplication, protected takeover::Host {
                        delivery.starts_batch,
                        delivery.ends_batch},
                       get_context().clock.get_true_time());
-      delivery.receipt.confirm();
+      if (plain_channels_[delivery.channel]) {
+        delivery.receipt.mark_forwarded();
+      } else {
+        delivery.receipt.confirm();
+      }
     }
   }
   void write_event(const Event& event, std::string_view /*peer_name*/) override {
@@ -94,6 +103,7 @@ class HostApplication : public RecordingApplication, protected takeover::Host {
  private:
   Endpoint& endpoint_;
   ChannelSet read_channels_;
+  ChannelSet plain_channels_;
   history::TrueTime tick_time_;
 };
 

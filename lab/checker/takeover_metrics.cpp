@@ -16,6 +16,7 @@ void TakeoverMetrics::Counts::add_datagrams(std::span<const TakeoverHistory::Dat
         scenario.traffic[datagram.flow].peer == scenario::TrafficPeer::operator_station) {
       ++offered;
       delivered += datagram.is_received ? 1 : 0;
+      forwarded += datagram.is_forwarded ? 1 : 0;
       is_complete = datagram.is_received && (is_complete || datagram.starts_batch);
       bursts += datagram.ends_batch ? 1 : 0;
       complete_bursts += datagram.ends_batch && is_complete ? 1 : 0;
@@ -115,6 +116,7 @@ nlohmann::ordered_json TakeoverMetrics::describe_counts(Counts RobotMetrics::*me
     const Counts& counts = robot.*member;
     sum.offered += counts.offered;
     sum.delivered += counts.delivered;
+    sum.forwarded += counts.forwarded;
     sum.bursts += counts.bursts;
     sum.complete_bursts += counts.complete_bursts;
     if (counts.offered > 0) {
@@ -123,6 +125,7 @@ nlohmann::ordered_json TakeoverMetrics::describe_counts(Counts RobotMetrics::*me
   }
   return {{"offered", sum.offered},
           {"delivered", sum.delivered},
+          {"forwarded", sum.forwarded},
           {"on_time_ratio", compute_ratio(sum.delivered, sum.offered)},
           {"complete_burst_ratio", compute_ratio(sum.complete_bursts, sum.bursts)},
           {"robot_on_time_ratio",

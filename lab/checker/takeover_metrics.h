@@ -27,6 +27,7 @@ class TakeoverMetrics {
 
     std::uint64_t offered = 0;
     std::uint64_t delivered = 0;
+    std::uint64_t forwarded = 0;
     std::uint64_t bursts = 0;
     std::uint64_t complete_bursts = 0;
     history::TrueTime first_offer_time = history::kEndOfTime;

@@ -49,7 +49,8 @@ struct Traffic {
   std::optional<ChannelId> channel;  ///< See get_channel.
   TrafficPeer peer = TrafficPeer::gateway;
   bool is_lease_exempt = false;
-  Duration capture_age{};  ///< The part of the lifetime that has passed at the offer.
+  bool has_plain_socket = false;  ///< In a takeover, its receiver only forwards the datagrams.
+  Duration capture_age{};         ///< The part of the lifetime that has passed at the offer.
 };
 
 /// Returns the channel of the flow at `index`, which by default is that index.

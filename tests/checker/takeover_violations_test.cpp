@@ -70,17 +70,20 @@ TEST_F(TakeoverViolationsTest, ComparesLogOfGatewayWithWhatOperatorHasRead) {
   sender = kRobot;
   receiver = kAlice;
   add_record(kAlice, 0s, history::ConnectedRecord{connection});
-  const auto count_contradictions = [&](bool is_received, RangeKind kind, Outcome outcome) {
+  const auto count_contradictions = [&](bool is_received, RangeKind kind, Outcome outcome,
+                                        bool is_forwarded = false) {
     const std::uint32_t index = offer_batch(1s);
     if (is_received) {
       receive_datagram(index, 1050ms);
     }
     add_record(kGateway, 0s, history::LogRangeRecord{connection, kind, index, 1});
-    add_record(
-        kRobot, 2s,
-        history::OutcomeRecord{
-            connection,
-            {.count = 1, .outcome = outcome, .first_sequence = index, .first_token = index + 1}});
+    add_record(kRobot, 2s,
+               history::OutcomeRecord{connection,
+                                      {.count = 1,
+                                       .outcome = outcome,
+                                       .first_sequence = index,
+                                       .first_token = index + 1,
+                                       .is_forwarded = is_forwarded}});
     return finish_run().at("violations").at("outcome_contradiction").get<int>();
   };
   EXPECT_EQ(count_contradictions(true, RangeKind::delivered, Outcome::delivered), 0);
@@ -88,6 +91,10 @@ TEST_F(TakeoverViolationsTest, ComparesLogOfGatewayWithWhatOperatorHasRead) {
   EXPECT_EQ(count_contradictions(false, RangeKind::delivered, Outcome::unknown), 1);
   EXPECT_EQ(count_contradictions(true, RangeKind::gap, Outcome::unknown), 2);
   EXPECT_EQ(count_contradictions(true, RangeKind::sent, Outcome::delivered), 3);
+  EXPECT_EQ(count_contradictions(true, RangeKind::forwarded, Outcome::unknown, true), 3);
+  EXPECT_EQ(count_contradictions(true, RangeKind::forwarded, Outcome::delivered), 4);
+  EXPECT_EQ(count_contradictions(false, RangeKind::forwarded, Outcome::unknown), 5);
+  EXPECT_EQ(count_contradictions(true, RangeKind::delivered, Outcome::unknown, true), 6);
 }
 
 TEST_F(TakeoverViolationsTest, ReportsUnplannedResetsAndDelayOfOutcomes) {

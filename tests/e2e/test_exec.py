@@ -1,5 +1,6 @@
 """`mpdgram exec` with real programs. tests/preload covers each call of its library."""
 
+import contextlib
 import os
 import shutil
 import socket
@@ -11,10 +12,10 @@ from pathlib import Path
 
 import pytest
 
+from channel_checks import RECEIPT_HEADER, RECEIPT_MAGIC, get_drop_count, reconcile_logs
 from daemons import Fleet, UdpApplication, wait_until
+from local_clients import ClientGroup, mpdgram
 
-HEADER = struct.Struct(">8sBBHIQQ16s")
-MAGIC = bytes.fromhex("894d5044c71eb45a")
 LIVE_NS, EXPIRED_NS = 3600 * 10**9, -10**9
 
 PYTHON_READER = """
@@ -77,9 +78,9 @@ class MockChannel:
         self._receipts: set[tuple[str, bytes]] = set()
 
     def encode_datagram(self, payload: bytes, lifetime_ns: int) -> bytes:
-        return HEADER.pack(MAGIC, 2, 0, self.application.socket.getsockname()[1],
-                           max(lifetime_ns, 0) // 1000, read_clock_id(),
-                           read_host_time_ns() + lifetime_ns, payload) + payload
+        return RECEIPT_HEADER.pack(RECEIPT_MAGIC, 2, 0, self.application.socket.getsockname()[1],
+                                   max(lifetime_ns, 0) // 1000, read_clock_id(),
+                                   read_host_time_ns() + lifetime_ns, payload) + payload
 
     def send_datagram(self, payload: bytes, lifetime_ns: int = LIVE_NS) -> None:
         self.application.send_datagram(self.encode_datagram(payload, lifetime_ns), self.address)
@@ -129,6 +130,47 @@ def test_paused_program_reads_no_late_datagram(fleet: Fleet, mpdgram_binary: Pat
                          *(("expired", payload) for payload in stale_payloads)}
     wait_until(lambda: channel.collect_receipts() >= expected_receipts, "all receipts arrive")
     assert channel.collect_receipts() == expected_receipts
+
+
+def test_wrapped_program_gives_delivered_and_gaps_and_plain_socket_gives_forwarded(
+        fleet: Fleet, mpdgram_binary: Path, tmp_path: Path) -> None:
+    address, output_path = fleet.allocate_address(), tmp_path / "output"
+    reader = fleet.start_process("reader", mpdgram_binary, "exec", "--", sys.executable, "-c",
+                                 PYTHON_READER, address.split(":")[1], output_path)
+    link = fleet.start_link(gateway_arguments=[f"--channel=id=2,forward={address},receipts=true"])
+    gateway = link.gateway
+    clients = fleet.enter_context(contextlib.closing(ClientGroup()))
+    sender = clients.attach_client(link.robot)
+
+    def send_datagram(channel: int, payload: bytes, lifetime_s: float) -> None:
+        link.server.receive_payloads()
+        with contextlib.suppress(mpdgram.RefusedError):
+            sender.client.send(payload, channel=channel, lifetime=lifetime_s, token=10**channel)
+
+    def get_results(channel: int) -> set[tuple[mpdgram.Outcome, bool]]:
+        return {(report.outcome, report.is_forwarded)
+                for report in sender.get_events(mpdgram.OutcomeReport)
+                if report.first_token == 10**channel}
+
+    def expire_datagram() -> int:
+        with reader.pause():
+            send_datagram(2, b"stale;", 0.3)
+            expiry_ns = read_host_time_ns() + 300_000_000
+            wait_until(lambda: read_host_time_ns() > expiry_ns, "the datagram expires")
+        return get_drop_count(gateway, "application_expired")
+
+    delivered, forwarded = (mpdgram.Outcome.DELIVERED, False), (mpdgram.Outcome.UNKNOWN, True)
+    clients.wait_until(lambda: send_datagram(1, b"", 2) or forwarded in get_results(1), "forwarded")
+    clients.wait_until(lambda: send_datagram(2, b"live;", 2) or delivered in get_results(2),
+                       "delivered")
+    clients.wait_until(expire_datagram, "the gateway counts an expired datagram")
+
+    assert delivered not in get_results(1) and forwarded not in get_results(2)
+    assert sender.client.get_statistics().datagrams.forwarded > 0
+    summary = reconcile_logs(fleet, link.robot, gateway)
+    assert summary["unknown"]["forwarded"] > 0 and summary["unknown"]["not_delivered"] > 0
+    assert set(read_output(output_path).split(b";")[:-1]) == {b"live"}
+    assert summary["acknowledged"]["confirmed"] <= read_output(output_path).count(b";")
 
 
 @pytest.mark.parametrize("start_child", [

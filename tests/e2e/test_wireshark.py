@@ -112,7 +112,7 @@ def test_lua_dissector_decodes_capture(capture, dissector_path):
     path, port = capture
     names = "mp_seq.number datagram.channel datagram.lifetime path.name path.priority".split()
     present_names = "mp_key mp_join mp_hmac mp_close handshake feedback progress".split()
-    present_names += ["delivery", "forwarding"]
+    present_names += ["delivery", "packed_delivery"]
     fields = [f"mpdgram.{name}" for name in names + present_names]
     packets = read_capture(path, dissector_path, ["udp.dstport", "_ws.expert.message", *fields])
 

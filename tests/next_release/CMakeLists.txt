@@ -39,6 +39,9 @@ target_link_libraries(next_release_cli PRIVATE
 set_target_properties(next_release_cli PROPERTIES OUTPUT_NAME mpdgram
                                                   RUNTIME_OUTPUT_DIRECTORY ${output_directory})
 
+file(MAKE_DIRECTORY ${output_directory})
+file(CREATE_LINK ../libmpdgram-preload.so ${output_directory}/libmpdgram-preload.so SYMBOLIC)
+
 get_target_property(shared_sources mpdgram_shared SOURCES)
 add_library(next_release_shared SHARED ${shared_sources})
 target_link_libraries(next_release_shared PRIVATE next_release_library_objects mpdgram_c_api)

@@ -51,6 +51,29 @@ action = "drain")",
   }
 }
 
+TEST(TakeoverScenarioTest, ForwardedOutcomeCrossesBothLegsBesideDeliveredOneAndMoves) {
+  for (int seed = 1; seed <= 5; ++seed) {
+    const Report report = simulate_parts({R"(
+      duration_s = 12
+      gateways = 2
+      gateway_workers = 2
+      path = [{name = "lte", delay_ms = 15}]
+      operator = [{name = "alice", delay_ms = [2, 45]}]
+      event = [{at_s = 5, gateway = 0, action = "drain"}]
+      traffic = [{direction = "down", peer = "operator", rate_pps = 100, plain_socket = true},
+                 {direction = "down", peer = "operator", rate_pps = 100},
+                 {peer = "operator", rate_pps = 1000, size_bytes = 200, plain_socket = true},
+                 {peer = "operator", rate_pps = 1000, size_bytes = 200}])"},
+                                         seed);
+    for (const std::string direction : {"/takeovers/commands", "/takeovers/uplink"}) {
+      EXPECT_EQ(report.get_value(direction + "/on_time_ratio"), 1) << seed;
+      EXPECT_NEAR(report.get_number(direction + "/forwarded"),
+                  report.get_number(direction + "/offered") / 2, 2)
+          << direction << ", seed " << seed;
+    }
+  }
+}
+
 TEST(TakeoverScenarioTest, LongMessagesDelayNoControlOnEitherLeg) {
   for (const std::string_view direction : {"up", "down"}) {
     const std::string text = fmt::format(R"(duration_s = 8

@@ -131,7 +131,7 @@ TEST_F(DeliveryReportTest, BatchWithoutCommitResultIsNeverConfirmed) {
   collect_batch();
   ledger.append_range(2, true);
   ledger.handle_log_commit(collect_batch().batch_id, true);
-  EXPECT_THAT(make_report().run_lengths, ElementsAre(0, 3, 2));
+  EXPECT_THAT(make_report().entries, ElementsAre(0, 3, 2));
 }
 
 TEST_F(DeliveryReportTest, RunsAroundSixteenBitLimitAreReportedExactly) {
@@ -153,6 +153,34 @@ TEST_F(DeliveryReportTest, RunLongerThanOneReportIsReportedInParts) {
   ledger.handle_log_commit(collect_batch().batch_id, true);
   exchange_reports();
   EXPECT_EQ(context.counters.acknowledged, kCount);
+}
+
+TEST_F(DeliveryReportTest, PackedReportHasDocumentedEntries) {
+  wire::DeliveryReport report{.is_packed = true};
+  report.append_run(wire::RunKind::forwarded, 8191 + 2);
+  report.append_run(wire::RunKind::delivered, 1);
+  report.append_run(wire::RunKind::unconfirmed, 4 + 7);
+  EXPECT_THAT(report.entries, ElementsAre(0x5fff, 0b10'10'10'10'10'01'11'11, 0x2007));
+  std::vector<std::uint64_t> counts;
+  report.visit_runs([&](wire::RunKind /*kind*/, std::uint64_t count) { counts.push_back(count); });
+  EXPECT_THAT(counts, ElementsAre(8193, 1, 11));
+}
+
+TEST_F(DeliveryReportTest, RestOfFullReportFollowsItsAcknowledgementAtOnce) {
+  transmit_datagrams(1000);
+  for (std::uint64_t sequence = 0; sequence < 1000; ++sequence) {
+    ledger.append_unsettled(1);
+    ledger.settle_range(sequence,
+                        sequence % 2 == 0 ? Disposition::delivered : Disposition::forwarded);
+  }
+  ledger.handle_log_commit(collect_batch().batch_id, true);
+  tracker.handle_report(make_report());
+  ledger.handle_acknowledgement(tracker.get_first_unresolved());
+  wire::DeliveryReport rest;
+  ledger.fill_report(now, rest);
+  tracker.handle_report(rest);
+  EXPECT_EQ(context.counters.acknowledged, 500);
+  EXPECT_EQ(context.counters.forwarded, 500);
 }
 
 TEST_F(DeliveryReportTest, UnacknowledgedRunsAreBoundedAndOldestBecomeUnknown) {

@@ -29,7 +29,7 @@ void falsify_fields(wire::TransferOptionGenerator& generator, unsigned probabili
   replace_field(options.other_paths, arbitrary.other_paths);
   replace_field(options.progress, arbitrary.progress);
   replace_field(options.delivery_report.first_sequence, arbitrary.delivery_report.first_sequence);
-  replace_field(options.delivery_report.run_lengths, arbitrary.delivery_report.run_lengths);
+  replace_field(options.delivery_report.entries, arbitrary.delivery_report.entries);
   replace_field(options.latest_wall_time, arbitrary.latest_wall_time);
   replace_field(options.shares_queue, arbitrary.shares_queue);
   for (wire::OtherPathReport& report : options.other_paths) {

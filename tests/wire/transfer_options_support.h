@@ -103,8 +103,8 @@ class TransferOptionGenerator {
     }
     for (auto count = std::min(draw_bits<std::size_t>(7), kMaxDeliveryRuns); count > 0; --count) {
       options.delivery_report.first_sequence = draw_bits<std::uint32_t>(32);
-      options.delivery_report.has_forwarded_runs = draw_bits<unsigned>(1) != 0;
-      options.delivery_report.run_lengths.push_back(draw_bits<std::uint16_t>(16));
+      options.delivery_report.is_packed = draw_bits<unsigned>(1) != 0;
+      options.delivery_report.entries.push_back(draw_bits<std::uint16_t>(16));
     }
     if (draw_flag()) {
       options.progress = draw_progress();

@@ -104,7 +104,7 @@ TEST(TransferOptionTest, LargestFeedbackFitsSizeLimit) {
                                                     .arrival_ages = ArrivalAges(kMaxArrivalAges)});
   options.feedback->arrival_ages.resize(kMaxArrivalAges);
   options.receive_limit = {1, 1};
-  options.delivery_report.run_lengths.resize(kMaxDeliveryRuns);
+  options.delivery_report.entries.resize(kMaxDeliveryRuns);
   EXPECT_LE(encode_to_bytes(options).size(), kMaxTransferOptionsSize);
   EXPECT_EQ(reencode_options(options).other_paths.size(), kMaxOtherPathReports);
 }

@@ -305,10 +305,9 @@ option_parsers[123] = define_suboptions({
     define_integer("receive_limit.high_priority_rate", "High-priority datagrams per second", 2),
     define_bits(1, { "receive_limit.has_drops", "The receiver drops packets", 0x80 })),
   define_option("other_path", "Other Subflow", parse_other_path),
-  define_option("forwarding", "Forwarding Report",
-    define_integer("forwarding.first", "First sequence number", 4),
-    define_repetition(
-      define_integer("forwarding.run", "Run (delivered, unconfirmed, forwarded, ...)", 2))),
+  define_option("packed_delivery", "Packed Delivery Report",
+    define_integer("packed_delivery.first", "First sequence number", 4),
+    define_repetition(define_integer("packed_delivery.entry", "Entry", 2))),
 })
 
 -- Handshake and path management

@@ -2,18 +2,16 @@
 
 #include <algorithm>
 #include <cassert>
-#include <limits>
 
 #include <boost/range/irange.hpp>
 
 namespace mpdgram::receive {
 namespace {
 
-/// An unacknowledged report is repeated this often, and at once when more runs become durable.
+/// An unacknowledged report is repeated this often, and at once when more runs are durable or fit.
 constexpr Duration kRepeatInterval = 100ms;
 /// Bounds the memory that a stalled disk or sender costs. Older runs become unknown outcomes.
 constexpr std::size_t kMaxCollectedRuns = 4096;
-constexpr std::uint64_t kMaxRunLength = std::numeric_limits<std::uint16_t>::max();
 
 wire::RunKind get_run_kind(Disposition disposition) {
   if (disposition == Disposition::forwarded) {
@@ -21,24 +19,6 @@ wire::RunKind get_run_kind(Disposition disposition) {
   }
   return disposition == Disposition::delivered ? wire::RunKind::delivered
                                                : wire::RunKind::unconfirmed;
-}
-
-/// Appends `count` datagrams to `report`. Returns false if not all of them fit.
-bool append_to_report(wire::DeliveryReport& report, std::uint64_t count, wire::RunKind kind) {
-  auto& lengths = report.run_lengths;
-  while (count > 0) {
-    if (!lengths.empty() && report.get_run_kind(lengths.size() - 1) == kind &&
-        lengths.back() < kMaxRunLength) {
-      const std::uint64_t added_count = std::min(count, kMaxRunLength - lengths.back());
-      lengths.back() += added_count;
-      count -= added_count;
-    } else if (lengths.size() < wire::kMaxDeliveryRuns) {
-      lengths.push_back(0);
-    } else {
-      return false;
-    }
-  }
-  return true;
 }
 
 }  // namespace
@@ -118,19 +98,19 @@ void DeliveryLedger::fill_report(TimePoint now, wire::DeliveryReport& report) {
   }
   next_report_time_ = now + kRepeatInterval;
   report.first_sequence = static_cast<std::uint32_t>(runs_.front().first_sequence);
-  const std::size_t run_count = std::min(durable_count_, wire::kMaxDeliveryRuns);
-  report.has_forwarded_runs = std::ranges::any_of(boost::irange(run_count), [&](std::size_t index) {
-    return runs_[index].disposition == Disposition::forwarded;
+  report.is_packed = durable_count_ > wire::kMaxDeliveryRuns ||
+                     std::ranges::any_of(boost::irange(durable_count_), [&](std::size_t index) {
+                       return runs_[index].disposition == Disposition::forwarded;
+                     });
+  is_report_full_ = !std::ranges::all_of(boost::irange(durable_count_), [&](std::size_t index) {
+    return report.append_run(get_run_kind(runs_[index].disposition), runs_[index].count);
   });
-  for (std::size_t index = 0; index < run_count; ++index) {
-    const Run& run = runs_[index];
-    if (!append_to_report(report, run.count, get_run_kind(run.disposition))) {
-      break;
-    }
-  }
 }
 
 void DeliveryLedger::handle_acknowledgement(SequenceNumber end) {
+  if (is_report_full_ && collected_count_ > 0 && runs_.front().first_sequence < end) {
+    next_report_time_ = kDistantPast;
+  }
   while (collected_count_ > 0 && runs_.front().first_sequence + runs_.front().count <= end) {
     remove_oldest();
   }

@@ -62,6 +62,7 @@ class DeliveryLedger {
   std::size_t collected_count_ = 0;
   SequenceNumber end_ = 0;
   TimePoint next_report_time_ = kDistantPast;
+  bool is_report_full_ = false;  ///< The latest report has omitted durable runs.
 };
 
 }  // namespace mpdgram::receive

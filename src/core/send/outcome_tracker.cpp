@@ -125,10 +125,10 @@ void OutcomeTracker::handle_report(const wire::DeliveryReport& report) {
   }
   // The receiver no longer holds anything before the start of its report.
   resolve_until(end, wire::RunKind::unconfirmed);
-  for (std::size_t index = 0; index < report.run_lengths.size(); ++index) {
-    end = std::min(end + report.run_lengths[index], next_sequence_);
-    resolve_until(end, report.get_run_kind(index));
-  }
+  report.visit_runs([&](wire::RunKind kind, std::uint64_t count) {
+    end = std::min(end + count, next_sequence_);
+    resolve_until(end, kind);
+  });
   reported_end_ = std::max(reported_end_, end);
 }
 
