@@ -1,4 +1,5 @@
 #include "connection/connection_fixture.h"
+#include "core/connection/packet_options.h"
 
 namespace mpdgram::connection {
 namespace {

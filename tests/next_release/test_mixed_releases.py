@@ -29,11 +29,11 @@ REPEATED_MESSAGES = {
     **{(role, "client"): {"DatagramOffer", "SendReply", "Event"} for role in ["robot", "operator"]},
 }
 DAEMON_RECORDS = {"received-ResponsePayload", "capability-ResponsePayload", "received-Subscription",
-                  "capability-Subscription"}
+                  "capability-Subscription", "received-Rejection", "received-ListOffer"}
 # By receiver: the records of a connection's or an attachment's start.
 FIRST_RECORDS = {
     "gateway": {"received-RequestPayload", "capability-RequestPayload", "received-PathInfo",
-                "received-PhaseNotice"},
+                "received-PhaseNotice", "received-PartRequest", "received-GatewayListId"},
     "robot": {*DAEMON_RECORDS, "received-ReaderNotice"},
     "operator": DAEMON_RECORDS,
     "client": {"received-DaemonDescription", "capability-DaemonDescription",
@@ -51,8 +51,13 @@ class MixedFleet:
         for role in ROLES:
             (fleet.directory / role).mkdir()
         robot_key, operator_key = fleet.authorize_robot("r1"), fleet.authorize_operator("alice")
-        self.gateways = [fleet.start_gateway(name=f"g{index}", prefix=self.get_prefix("gateway"))
+        self.authority = fleet.create_authority()
+        self.list_path, self.list_version = fleet.directory / "gateways.txt", 0
+        self.sign_list([f"{fleet.create_key('unused').public_key}@{fleet.allocate_address()}"])
+        self.gateways = [fleet.start_gateway(f"--gateways={self.list_path}", name=f"g{index}",
+                                             prefix=self.get_prefix("gateway"))
                          for index in range(2)]
+        self.publish_list(self.gateways)
         self.robot = fleet.start_robot(robot_key, self.gateways, "--lease-ms=60000",
                                        prefix=self.get_prefix("robot"))
         contacts = [f"--gateway={gateway.contact}" for gateway in self.gateways]
@@ -68,6 +73,23 @@ class MixedFleet:
 
     def get_prefix(self, role: str) -> list[str]:
         return ["env", f"EXTRA_FIELD_DIRECTORY={self.fleet.directory / role}"]
+
+    def sign_list(self, contacts: list[str]) -> None:
+        """Writes the next version of the list, with a line and attributes of a later release."""
+        self.list_version += 1
+        path = self.list_path.with_suffix(".unsigned")
+        path.write_text("\n".join([f"version {self.list_version}", "extra-line 1",
+                                   *(f"{contact} extra=1" for contact in contacts)]))
+        run_command(self.fleet.binary, "sign", "--allow-unknown-fields", "--key",
+                    self.authority.path, path)
+        path.replace(self.list_path)
+
+    def publish_list(self, readers: list[Daemon]) -> None:
+        self.sign_list([gateway.contact for gateway in self.gateways])
+        for daemon in readers:
+            daemon.wait_for_status(
+                lambda status: status["gateway_list"]["version"] == self.list_version,
+                f"{daemon.key.name} has the list, with the next release on {self.upgraded_roles}")
 
     def switch_release(self, role: str) -> None:
         """Upgrades the processes of `role` one at a time, or rolls them back."""
@@ -141,6 +163,7 @@ def test_takeover_runs_in_every_combination_of_releases(fleet, repository_root, 
         role = ROLES[min((step & -step).bit_length(), len(ROLES)) - 1]
         first_number = max(mixed_fleet.list_numbers("sending"))
         mixed_fleet.switch_release(role)
+        mixed_fleet.publish_list([mixed_fleet.robot, mixed_fleet.operator])
         mixed_fleet.check_extra_fields()
         combinations.add(frozenset(mixed_fleet.upgraded_roles))
         if role == "gateway":
