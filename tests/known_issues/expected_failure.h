@@ -6,8 +6,8 @@
 
 namespace mpdgram {
 
-/// Ends a deterministic test for the README's known issue `title`. The test counts as skipped while
-/// the promise is broken, and fails once it is kept.
+/// Ends a deterministic test for the entry `title` of docs/known-issues.md. The test counts as
+/// skipped while the promise is broken, and fails once it is kept.
 inline void expect_known_issue(std::string_view title, bool is_promise_kept,
                                std::string_view observation) {
   ASSERT_FALSE(is_promise_kept) << "the known issue is fixed: " << title << ": " << observation;

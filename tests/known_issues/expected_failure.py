@@ -1,4 +1,4 @@
-"""Marks the tests of the README's known issues as expected to fail."""
+"""Marks the tests of docs/known-issues.md as expected to fail."""
 
 import pytest
 
@@ -8,7 +8,7 @@ class BrokenPromiseError(Exception):
 
 
 def known_issue(title, is_deterministic=False):
-    """Returns the mark of a test for the README's entry `title`.
+    """Returns the mark of a test for the known issue `title`.
 
     A deterministic test fails once the issue is fixed. Any other may pass by chance.
     """
