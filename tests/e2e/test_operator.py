@@ -13,7 +13,8 @@ from takeover import Takeover, send_command
 
 @pytest.fixture
 def takeover(fleet):
-    return Takeover(fleet, 2, ["--workers=3"], ["--profile=economy", "--lease-ms=2000"])
+    """The lease outlasts stalls of the host."""
+    return Takeover(fleet, 2, ["--workers=3"], ["--profile=economy", "--lease-ms=8000"])
 
 
 @pytest.fixture

@@ -46,4 +46,5 @@ def test_path_death_loses_only_the_frames_in_flight(fleet, repository_root, monk
     # Without feedback, an incomplete frame damages the pictures up to the next periodic keyframe.
     dependent_frames = {dependent for index in indices for dependent in
                         range(index, (index // KEYFRAME_INTERVAL + 1) * KEYFRAME_INTERVAL)}
-    assert int(re.search(r"mpdgram: (\d+) of 300 frames", output)[1]) <= len(dependent_frames)
+    damaged_count = int(re.search(r"mpdgram: (\d+) of 300 frames", output)[1])
+    real_time.check_condition(damaged_count <= len(dependent_frames), "no other damaged frames")
