@@ -35,7 +35,7 @@ In virtual time, on the real cores, unless stated.
 | The same: until every robot has it | 5 minutes | Up to 43 minutes |
 | Periodic queries per robot in 10 minutes, with 128 gateways | 274, on each path (computed) | 30, on one path |
 | A gateway announces a false list of 512 KiB every 10 s | Not measured | Under 1.3 MB in the first 10 minutes, and under 100 kB in the next hour |
-| The membership search | Two honest gateways and one stolen key | One honest gateway. The thief has up to six keys with their addresses, and in some episodes an authority. The administrator also publishes wrong lists. 2,000 seeds pass, half with two gateways at the start |
+| The membership search | Two honest gateways and one stolen key | One honest gateway. The thief has up to six keys with their addresses, and in some episodes an authority. The administrator also publishes wrong lists. 8,000 seeds passed before the two fixes below, half with two gateways at the start |
 
 The search fails in 22, 13 and 6 of 40 seeds if the robot ignores the fleet's name, asks only members, or keeps the gateways of a revoked authority.
 
@@ -48,6 +48,11 @@ unconfirmed generations named are retired by the first signed list that omits th
 
 A real 0.4.0 robot had saved a `revoked` line without a `retired` line: its only connection was to the revoked gateway. Such a revocation
 applies at once if the robot has an authority. Otherwise it still waits for a listed gateway, because nothing could correct it.
+
+## Finds of a model that tested it
+
+- A mistyped `revoked-authority` revoked nothing, silently. A warning at reload was not enough, so gateways now refuse such a list. Robots still accept it, because they may have dropped the key.
+- After a change of authority, the first list retired configured gateways that it omitted, like the learned ones. They now remain fallbacks, so that list must repeat the `revoked` lines.
 
 ## What remains
 

@@ -149,6 +149,8 @@ def test_unusable_change_is_reported_and_not_published(fleet, link):
         (write_list(fleet, 2, gateway.contact, name="next", authority=other_authority).read_text(),
          "not a configured authority"),
         (write_list(fleet, 2, gateway.contact, "fleet west", name="next").read_text(), "--fleet"),
+        (write_list(fleet, 2, gateway.contact, f"revoked-authority {other_authority.public_key}",
+                    name="next").read_text(), "would revoke nothing"),
     ]:
         path.write_text(text)
         wait_for_problem(cause)
@@ -156,8 +158,6 @@ def test_unusable_change_is_reported_and_not_published(fleet, link):
         assert result.returncode == 2 and cause in result.stderr
     path.write_text(signed_text)
     wait_for_list(link.robot, version=2)
-    write_list(fleet, 3, gateway.contact, f"revoked-authority {gateway.key.public_key}")
-    gateway.wait_for_log("is none of this gateway's authorities")
 
 
 def test_sign_edits_file_in_place_and_refuses_mistakes(fleet, authorities):

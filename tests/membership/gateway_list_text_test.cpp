@@ -90,6 +90,8 @@ TEST(GatewayListTextTest, NamesTheCauseOfEachError) {
       {start + "revoked " + key, "is revoked"},
       {start + "revoked " + authority_key, "revoked-authority PUBLIC_KEY"},
       {start + "revoked-authority " + authority_key, "sign it with a later one"},
+      {start + "revoked-authority " + key, "has the key of a gateway"},
+      {start + authority_key + "@b:1", "has the key of the authority"},
       {start + "signature x", "file:4: the signature line is damaged"}};
   for (const auto& [text, expected_message] : cases) {
     EXPECT_THAT(get_signing_error(text), HasSubstr(expected_message)) << text;

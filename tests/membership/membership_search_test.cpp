@@ -121,6 +121,7 @@ class MembershipSearch {
     former_members_.push_back(member);
     if (is_revoked) {
       revoked_gateways_.push_back(member.get_entry());
+      all_revoked_gateways_.push_back(member.get_entry());
     }
   }
   SignedList sign_fleet_list(GatewayList list) {
@@ -221,6 +222,7 @@ class MembershipSearch {
     }
     if (steals_authority) {
       record_step("the second authority revokes the first");
+      revoked_gateways_ = all_revoked_gateways_;
       authority_number_ = 1;
     }
     distribute_list();
@@ -406,6 +408,7 @@ class MembershipSearch {
   std::vector<Member> former_members_;
   std::size_t next_host_ = kThiefHostCount;
   std::vector<GatewayAddress> revoked_gateways_;
+  std::vector<GatewayAddress> all_revoked_gateways_;  ///< Also those that the lists now omit.
   std::vector<PublicKey> ever_revoked_by_mistake_;
   unsigned authority_number_ = 0;
   std::uint64_t version_ = 0;

@@ -33,6 +33,7 @@ class MembershipTest : public testing::Test {
   /// Returns the states of the first `count` gateways.
   [[nodiscard]] std::vector<MembershipState> list_states(unsigned count) const {
     std::vector<MembershipState> states;
+    states.reserve(count);
     for (unsigned number = 0; number < count; ++number) {
       states.push_back(membership.get_membership_state(make_gateway(number)));
     }
@@ -163,9 +164,9 @@ TEST_F(MembershipTest, LaterAuthorityOverridesThiefWhoHasSignedTheMaximum) {
 }
 
 TEST_F(MembershipTest, ListOfRemovedAuthorityStaysUsableUntilAnyListOfNewOneArrives) {
-  ASSERT_TRUE(publish_list(make_list(UINT64_MAX, make_gateways({2, 3}), {make_gateway(0)}), 1));
+  ASSERT_TRUE(publish_list(make_list(UINT64_MAX, make_gateways({1, 2, 3}), {make_gateway(0)}), 1));
   restart_robot({{get_authority_key(5)}});
-  EXPECT_THAT(list_states(4), ElementsAre(retired, fallback, member, member));
+  EXPECT_THAT(list_states(4), ElementsAre(retired, member, member, member));
   EXPECT_EQ(membership.get_list_id(), wire::GatewayListId{});
   EXPECT_TRUE(publish_list(make_list(1, make_gateways({0, 3})), 5));
   EXPECT_THAT(list_states(4), ElementsAre(member, fallback, retired, member));
@@ -186,6 +187,9 @@ TEST_F(MembershipTest, GatewayAcceptsOnlySuccessorsThatRobotsAccept) {
           .error()
           .message,
       HasSubstr("lacks the line \"revoked-authority"));
+  list.revoked_authority = get_authority_key(7);
+  EXPECT_THAT(fleet.check_successor(sign_test_list(list, 1), {}).error().message,
+              HasSubstr("would revoke nothing"));
   EXPECT_FALSE((FleetIdentity{{PublicKey{}}}.validate()));
   EXPECT_FALSE((FleetIdentity{{get_authority_key(0), get_authority_key(0)}}.validate()));
 }

@@ -202,12 +202,13 @@ def test_gateway_list_with_extra_fields_reaches_robot(fleet, upgraded_role):
     def get_binary(role: str) -> Path:
         return fleet.binary.parent / ("next-release" if role == upgraded_role else "") / "mpdgram"
 
-    authority, key = fleet.create_authority(), fleet.authorize_robot("r1")
+    former_authority, authority = fleet.create_authority("former"), fleet.create_authority()
+    key = fleet.authorize_robot("r1")
     listed_gateway = fleet.start_gateway(name="listed")
     path = fleet.directory / "gateways.txt"
     # These values give the largest answer to a query.
     path.write_text(f"version {2**63 - 1}\nexpires never\n{listed_gateway.contact} rack=7 zone=a\n"
-                    f"revoked-authority {fleet.create_key('former').public_key}")
+                    f"revoked-authority {former_authority.public_key}")
     run_command(get_binary("signer"), "sign", "--allow-unknown-fields", "--key", authority.path,
                 path)
     gateway = fleet.start_gateway(f"--gateways={path}")

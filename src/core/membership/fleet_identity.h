@@ -20,7 +20,7 @@ struct FleetIdentity {
   [[nodiscard]] bool is_newer(const wire::GatewayListId& id,
                               const wire::GatewayListId& reference) const;
   /// Fails unless check_list accepts `list`, and it is the list `previous_id`, or a newer one that
-  /// does not share its version.
+  /// does not share its version. For a gateway, which must also know a revoked authority.
   [[nodiscard]] Result<void> check_successor(const SignedList& list,
                                              const wire::GatewayListId& previous_id) const;
   /// Returns the position of `key` in `authorities`, from 1, or 0 if it is not there.

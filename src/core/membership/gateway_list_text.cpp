@@ -184,6 +184,29 @@ Result<ListFile> parse_list_file(std::string_view text, std::string_view source_
   return ListParser{text, policy}.parse_file(source_name);
 }
 
+/// Fails if `file` has the key of an authority in place of a gateway's, or the reverse.
+Result<void> check_key_kinds(const ListFile& file, const PublicKey& signer) {
+  const GatewayList& list = file.list;
+  if (list.revoked_authority == signer) {
+    return make_error("the list revokes this authority; sign it with a later one");
+  }
+  for (const PublicKey& authority :
+       {signer, file.signature_line ? file.signature_line->signer : signer}) {
+    if (std::ranges::count(list.revoked_keys, authority) > 0) {
+      return make_error(
+          "a revoked line has the key of an authority, which needs \"revoked-authority "
+          "PUBLIC_KEY\"");
+    }
+    if (list.has_key(authority)) {
+      return make_error("a gateway's line has the key of the authority {}", to_string(authority));
+    }
+  }
+  if (list.revoked_authority && list.has_key(*list.revoked_authority)) {
+    return make_error("the revoked-authority line has the key of a gateway");
+  }
+  return {};
+}
+
 /// Returns the version with which `key` signs `file`.
 Result<std::uint64_t> select_version(const ListFile& file, const crypto::SigningKey& key) {
   const std::uint64_t version = file.list.version;
@@ -270,17 +293,8 @@ Result<std::string> sign_list_text(std::string_view text, std::string_view sourc
   if (!file) {
     return tl::unexpected{file.error()};
   }
-  if (file->list.revoked_authority == crypto::derive_verifying_key(key)) {
-    return make_error(ErrorCode::invalid_key,
-                      "{}: the list revokes this authority; sign it with a later one", source_name);
-  }
-  if (std::ranges::count(file->list.revoked_keys, crypto::derive_verifying_key(key)) > 0 ||
-      (file->signature_line &&
-       std::ranges::count(file->list.revoked_keys, file->signature_line->signer) > 0)) {
-    return make_error(ErrorCode::invalid_key,
-                      "{}: a revoked line has the key of an authority, which needs "
-                      "\"revoked-authority PUBLIC_KEY\"",
-                      source_name);
+  if (const auto result = check_key_kinds(*file, crypto::derive_verifying_key(key)); !result) {
+    return make_error(ErrorCode::invalid_key, "{}: {}", source_name, result.error().message);
   }
   const auto list = select_version(*file, key).and_then([&](std::uint64_t version) {
     file->list.version = version;

@@ -99,7 +99,8 @@ std::vector<PublicKey> Membership::list_suspect_keys(const SignedList& list) con
   for (const GatewayAddress& gateway : state_.directory.list_gateways()) {
     if ((is_authority_replaced ||
          state_.unsigned_state.unconfirmed_keys.contains(gateway.public_key)) &&
-        !list.content.has_key(gateway.public_key)) {
+        !list.content.has_key(gateway.public_key) &&
+        std::ranges::count(state_.configured_keys, gateway.public_key) == 0) {
       keys.push_back(gateway.public_key);
     }
   }

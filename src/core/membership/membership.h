@@ -88,7 +88,7 @@ class Membership {
   [[nodiscard]] wire::GatewayListId get_accepted_list_id(const SavedState& state) const;
   void inherit_revocations(const SavedState& other_state);
   /// Returns the learned keys that the adoption of `list` retires, because a thief may have listed
-  /// them.
+  /// them. The configuration vouches for its own keys.
   [[nodiscard]] std::vector<PublicKey> list_suspect_keys(const SignedList& list) const;
   void adopt_list(SignedList list);
   void update_gateways();

@@ -69,11 +69,6 @@ SharedGatewayList GatewayListReloader::poll_list(bool is_requested) {
   }
   log_message(LogLevel::info, "reloaded the gateway list: version {}, {} gateways",
               list->id.version, list->content.entries.size());
-  // That is a typing error, unless the key has already been removed from this gateway's settings.
-  if (const auto& key = list->content.revoked_authority; key && fleet_.get_rank(*key) == 0) {
-    log_message(LogLevel::warning, "the revoked-authority {} is none of this gateway's authorities",
-                to_string(*key));
-  }
   return list;
 }
 
