@@ -26,7 +26,7 @@ One sample for all channels could measure only the first channel of each burst, 
 
 A move holds the uplink for the slowest reader instead of the fastest, so a slow recorder can cause refusals.
 A model that tested the first version found that a stopped or slow second reader then made the prompt one lose accepted datagrams: 50 per 23 moves beside a stopped UDP socket, and none before.
-So a second reader's read time counts only up to 90 ms (`StoppedSecondSocketDoesNotHoldChannel`).
+So a second reader's read time counts only up to 90 ms (`VerySlowSecondReaderCostsPromptOneNothing`).
 Each datagram takes one more call into the core.
 
 ## A slower second reader
@@ -41,6 +41,8 @@ It still saw a move out of order, because a channel that another reader had conf
 
 The core now holds a channel for every unread copy, and names the waiting robots to the daemon, which withdraws the confirmed copies. So the order does not depend on the
 withdrawal (`MoveWaitsForSecondReaderWhoseCopiesCannotBeWithdrawn`), and only the slow reader pays (`MoveKeepsOrderForVerySlowSecondReader`, `VerySlowSecondReaderCostsPromptOneNothing`).
+Nothing can be withdrawn from a socket. A plain one is never waited for. One with receipts is, so its missed deadlines count as a stall, and the robot refuses in the call
+what it could not hold that long (`StoppedSecondSocketWithReceiptsCostsNoAcceptedDatagram`).
 
 ## Across channels
 

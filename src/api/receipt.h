@@ -56,6 +56,16 @@ class Receipt {
   /// Returns a copy that delays the settlement, but not the release.
   [[nodiscard]] Receipt make_relay_copy() const { return {state_, Role::none}; }
 
+  /// Ends this copy's delay of the release, for a reader that has missed the deadline and from
+  /// which a planned move can withdraw nothing. The move then expects to wait for that reader.
+  void mark_stalled() const {
+    if (role_ == Role::reader) {
+      set_role(Role::none);
+      state_->has_stalled_reader = true;
+      state_->update_release(true);
+    }
+  }
+
   void confirm() const {
     if (state_) {
       set_role(Role::none);
@@ -143,7 +153,8 @@ class Receipt {
       }
       auto result = endpoint::ReadResult::read;
       if (is_missed && is_confirmed) {
-        result = endpoint::ReadResult::partly_read;
+        result =
+            has_stalled_reader ? endpoint::ReadResult::missed : endpoint::ReadResult::partly_read;
       } else if (is_missed && !may_have_passed_on()) {
         result = endpoint::ReadResult::missed;
       }
@@ -156,6 +167,7 @@ class Receipt {
     int reader_count = 0;  ///< Of the copies with Role::reader.
     int sent_count = 0;    ///< Of the copies with Role::sent.
     bool is_confirmed = false;
+    bool has_stalled_reader = false;
     Disposition unconfirmed_disposition = Disposition::dropped;
     std::shared_ptr<std::uint64_t> drop_count;
     std::function<void(Disposition)> observer;

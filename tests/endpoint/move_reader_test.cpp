@@ -14,7 +14,7 @@ class MoveReaderTest : public testing::Test, public api::ForwardingReceiver {
   enum class ReaderKind : std::uint8_t {
     client,
     stopped_client,
-    stopped_socket,
+    stopped_socket,  ///< Of a UDP channel with receipts.
     remote_socket,
     relay
   };
@@ -65,21 +65,17 @@ class MoveReaderTest : public testing::Test, public api::ForwardingReceiver {
   }
 
   void offer_datagram(const Reader& reader, const api::Receipt& receipt, Duration lifetime) {
-    if (reader.kind == ReaderKind::stopped_client && fleet.get_time() >= stop_time) {
+    const bool can_stop =
+        reader.kind == ReaderKind::stopped_client || reader.kind == ReaderKind::stopped_socket;
+    if (can_stop && fleet.get_time() >= stop_time) {
       receipts.emplace(fleet.get_time() + lifetime, std::pair{reader, receipt});
-      return;
-    }
-    if (reader.kind == ReaderKind::stopped_socket) {  // 1250 ms is kMaxStallTimeout.
-      const Duration delay = fleet.get_time() >= stop_time ? Duration{1250ms} : reader.delay;
-      receipts.emplace(fleet.get_time() + delay, std::pair{reader, receipt});
       return;
     }
     api::Receipt copy = reader.kind == ReaderKind::relay ? receipt.make_relay_copy() : receipt;
     if (reader.kind == ReaderKind::remote_socket) {
       copy.mark_unknown();
     }
-    const ReaderKind kind =
-        reader.kind == ReaderKind::stopped_client ? ReaderKind::client : reader.kind;
+    const ReaderKind kind = can_stop ? ReaderKind::client : reader.kind;
     receipts.emplace(fleet.get_time() + reader.delay,
                      std::pair{Reader{reader.channel, kind}, copy});
   }
@@ -95,8 +91,10 @@ class MoveReaderTest : public testing::Test, public api::ForwardingReceiver {
       }
     }
     if (!old_gateway->get_core().take_waiting_robots().empty() && withdraws_copies) {
-      withdrawn_count += std::erase_if(
-          receipts, [](const auto& entry) { return !entry.second.second.is_pending(); });
+      withdrawn_count += std::erase_if(receipts, [](const auto& entry) {
+        const auto& [reader, receipt] = entry.second;
+        return !receipt.is_pending() && reader.kind != ReaderKind::stopped_socket;
+      });
     }
     while (!receipts.empty() && receipts.begin()->first <= fleet.get_time()) {
       const auto& [reader, receipt] = receipts.begin()->second;
@@ -105,6 +103,8 @@ class MoveReaderTest : public testing::Test, public api::ForwardingReceiver {
       }
       if (reader.kind == ReaderKind::client || reader.kind == ReaderKind::relay) {
         receipt.confirm();
+      } else if (reader.kind == ReaderKind::stopped_socket) {
+        receipt.mark_stalled();
       }
       receipts.erase(receipts.begin());
     }
@@ -190,9 +190,11 @@ TEST_F(MoveReaderTest, StoppedSecondReaderDoesNotHoldChannel) {
   expect_prompt_move(4);
 }
 
-TEST_F(MoveReaderTest, StoppedSecondSocketDoesNotHoldChannel) {
+TEST_F(MoveReaderTest, StoppedSecondSocketWithReceiptsCostsNoAcceptedDatagram) {
   run_drain({{.channel = 4}}, {{4, ReaderKind::stopped_socket}, {4, ReaderKind::client, 2ms}});
-  expect_prompt_move(4, 75ms);
+  EXPECT_EQ(results[4].lost_count, 0);
+  EXPECT_LE(results[4].refused_count, 5);
+  EXPECT_LT(get_hold_time(4), kDefaultLifetime + 20ms);
 }
 
 TEST_F(MoveReaderTest, RemoteSecondReaderDoesNotHoldChannel) {

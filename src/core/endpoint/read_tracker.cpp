@@ -48,15 +48,14 @@ void ReadTracker::end_sample(TimePoint now, Channel& channel, SequenceNumber seq
 
 bool ReadTracker::is_pending(ChannelId id, const Channel& channel) const {
   // A reader that misses its datagrams is not waited for if another reader confirms them.
-  return !relay_only_channels_[id] && channel.unreleased_count > 0 &&
+  return is_held(id, channel) &&
          (channel.latest_result == ReadResult::read || channel.unsettled_count > 0);
 }
 
 std::uint16_t ReadTracker::get_pending_mask() const {
   unsigned mask = 0;
   for (const auto& [id, channel] : channels_) {
-    const bool is_held = !relay_only_channels_[id] && channel.unreleased_count > 0;
-    mask |= is_held ? wire::MoveTiming::get_channel_bit(id) : 0;
+    mask |= is_held(id, channel) ? wire::MoveTiming::get_channel_bit(id) : 0;
   }
   return static_cast<std::uint16_t>(mask);
 }
@@ -79,8 +78,7 @@ bool ReadTracker::has_shared_stall() const {
   unsigned delivered_mask = 0;
   for (const auto& [id, channel] : channels_) {
     const unsigned bit = wire::MoveTiming::get_channel_bit(id);
-    stalled_mask |=
-        is_pending(id, channel) && channel.latest_result == ReadResult::missed ? bit : 0;
+    stalled_mask |= is_held(id, channel) && channel.latest_result == ReadResult::missed ? bit : 0;
     delivered_mask |= channel.is_latest_delivered && id != kReservedChannel ? bit : 0;
   }
   return (stalled_mask & delivered_mask) != 0;

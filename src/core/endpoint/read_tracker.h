@@ -46,6 +46,9 @@ class ReadTracker {
     std::optional<std::pair<SequenceNumber, TimePoint>> sample;
   };
 
+  [[nodiscard]] bool is_held(ChannelId id, const Channel& channel) const {
+    return !relay_only_channels_[id] && channel.unreleased_count > 0;
+  }
   [[nodiscard]] bool is_pending(ChannelId id, const Channel& channel) const;
   void end_sample(TimePoint now, Channel& channel, SequenceNumber sequence, bool is_valid);
 

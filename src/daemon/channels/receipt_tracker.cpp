@@ -94,8 +94,7 @@ void ReceiptTracker::handle_timeouts(TimePoint now) {
   for (; expired_count_ < pending_.size() && now > pending_[expired_count_].deadline;
        ++expired_count_) {
     // No application may use the datagram any more, so a planned move need not wait for it.
-    Receipt& receipt = pending_[expired_count_].receipt;
-    receipt = receipt.make_relay_copy();
+    pending_[expired_count_].receipt.mark_stalled();
   }
   while (!pending_.empty() && now > pending_.front().deadline +
                                         (answered_count_ > 0 ? kReorderTimeout : kReportTimeout)) {
