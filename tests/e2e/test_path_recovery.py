@@ -3,6 +3,7 @@
 import contextlib
 import re
 import time
+from pathlib import Path
 
 import pytest
 
@@ -452,6 +453,25 @@ def test_ipv6_path_moves_to_new_address_only_if_that_works(
     deployment.wait_for_lossless_stream()
     assert (get_flow() == first_flow) == is_rejected
     deployment.check_no_reconnect(real_time)
+
+
+def test_pause_does_not_end_the_trial_of_a_new_ipv6_address(network: Network,
+                                                            deployment: Deployment) -> None:
+    def get_source() -> str:
+        return str(get_paths(deployment.gateway)["primary"]["remote_address"])
+
+    network.modems[0].attach_device(address="fd00:8::50/64 nodad")
+    deployment.start_daemons(PRIMARY, host=f"[{GATEWAY_IPV6}]", listen="[::]")
+    deployment.exchange_datagrams()
+    first_source = get_source()
+    descriptor_directory = Path(f"/proc/{deployment.robot.popen.pid}/fd")
+    descriptor_count = len(list(descriptor_directory.iterdir()))
+    network.robot.run_script("ip address add fd00:8::51/64 nodad dev wwan0")
+    wait_until(lambda: len(list(descriptor_directory.iterdir())) > descriptor_count
+               or get_source() != first_source, "the path has a socket for the new address")
+    with deployment.robot.pause():
+        time.sleep(1.2)
+    deployment.stream_until(lambda: get_source() != first_source, "the gateway uses a new flow")
 
 
 @pytest.mark.parametrize("is_rejected", [False, True])

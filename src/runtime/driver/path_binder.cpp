@@ -19,6 +19,8 @@ constexpr Duration kSourcePortTimeout = std::chrono::seconds{2};
 constexpr Duration kPreviousPortTimeout = std::chrono::seconds{3};
 /// A new port is given up if the path has been responsive for this long without it.
 constexpr Duration kUnansweredPortTimeout = std::chrono::seconds{1};
+/// It also needs this many tests, because this host may have stalled for all of that time.
+constexpr std::size_t kMinUnansweredTestCount = 3;
 /// On a silent path, the previous port repeats only some probes. A gateway that still receives
 /// from it, but cannot answer there, would otherwise have no reason to change ports.
 constexpr unsigned kSilentCopyInterval = 2;
@@ -90,6 +92,7 @@ Result<void> PathBinder::update_paths(TimePoint now, const paths::DiscoveredPath
 Result<void> PathBinder::open_socket(TimePoint now, const paths::PathBinding& binding,
                                      BoundPath& path) {
   path.socket_open_time = now;
+  path.unanswered_test_count = 0;
   io::UdpSocketOptions options = make_socket_options(binding, kRobotSendBufferSize, dscp_);
   options.tracks_unsent_bytes = path.discovered.properties.reads_socket_queue;
   return io::UdpSocket::open(options)
@@ -185,7 +188,7 @@ void PathBinder::check_new_port(TimePoint now, BoundPath& path) {
     return;
   }
   sockets_.test_newest_socket(path.path_id, path.is_silent ? kSilentCopyInterval : 1);
-  if (!path.is_silent &&
+  if (++path.unanswered_test_count > kMinUnansweredTestCount && !path.is_silent &&
       now - std::max(path.transition_time, path.socket_open_time) >= kUnansweredPortTimeout) {
     sockets_.restore_oldest_socket(path.path_id);
   }
