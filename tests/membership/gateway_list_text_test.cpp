@@ -154,7 +154,7 @@ TEST(GatewayListTextTest, EveryVersionThatSignAcceptsHasSuccessor) {
   std::string text = sign_text(make_text(kMaxChosenVersion));
   for (unsigned number = 1; number <= 3; ++number) {
     const wire::GatewayListId previous_id = parse_signed_list(text, "file").value().id;
-    text = sign_text(text + format_entry(number) + '\n');
+    text = sign_text(fmt::format("{}{}\n", text, format_entry(number)));
     EXPECT_TRUE(
         get_test_fleet().check_successor(parse_signed_list(text, "file").value(), previous_id));
   }
