@@ -51,6 +51,8 @@ skips one whose latest datagram had no header.
 
 ## What failed
 
+- A model that tested 24 kinds of consumer found the cost of `EAGAIN`: a Python script that calls `select`, works for 200 ms and then reads a blocking socket
+  ends with `BlockingIOError`. The choice stays, because a blocked loop keeps a robot's last command in force unnoticed. The guide now begins with it.
 - ThreadSanitizer reported races in a wrapped program, because it sees the library's `memmove` but not its atomic variables. The pool now tells it.
 - qemu-user returns at once from a `recvmsg` without buffers, which made the blocking peek spin. It now has an empty one.
 - A build without optimization needed libstdc++ for the range check in `starts_with`.
