@@ -28,6 +28,9 @@ A load balancer that moves an open subflow to a replica still costs one reset. T
 A predecessor that has been silent for 1 s is replaced at once, which covers the packaged unit's `RestartSec=1`. Otherwise the gateway probes it, and tells the new process when to repeat its Request: after
 the slowest path's round trip and 50 ms of silence. A process that was proved to be a duplicate needs a second of unanswered probes, so that its retries cannot hit a short outage or stall.
 
+A model that tested operators found that a process which starts while its predecessor shuts down was taken for a duplicate. A switch between robots then took
+1.5 to 2.3 s instead of 0.2 s. So for its first second, a new process is only told to repeat its Request, every 50 ms.
+
 On paths of 30 and 70 ms, an instant restart connects after 0.2 s instead of 0.06 s. A first version answered with a cookie and left the timing to the Request's retransmissions, which took 0.3 s.
 It also protected standby connections. A copy of a driven robot then connected nowhere, and no operator learned of it.
 

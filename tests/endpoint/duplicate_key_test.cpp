@@ -183,6 +183,19 @@ TEST_P(DuplicateRobotTest, SimultaneousStartsEndWithOneConnection) {
   EXPECT_TRUE(has_duplicate_peer(fleet, gateway));
 }
 
+TEST_P(DuplicateRobotTest, SuccessorConnectsAsSoonAsItsPredecessorHasShutDown) {
+  second.config.first_epoch = 1000;
+  fleet.start_robot(1);
+  fleet.run_for(400ms);
+  first.get_core().close(fleet.get_time());
+  fleet.flush_node(first);
+  fleet.run_for(2s);
+  EXPECT_THAT(second.find_events<Rejected>(), testing::IsEmpty());
+  EXPECT_LE(second.find_events<Connected>().at(0).time - gateway.find_events<Reset>().at(0).time,
+            150ms);
+  EXPECT_FALSE(has_duplicate_peer(fleet, gateway));
+}
+
 TEST_P(DuplicateRobotTest, RestartTakesOverQuickly) {
   const Duration immediate_time = measure_restart_time();
   first.core.reset();

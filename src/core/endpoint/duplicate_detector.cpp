@@ -14,6 +14,10 @@ constexpr Duration kResetAnswerTimeout = 250ms;
 constexpr Duration kRequestAnswerMargin = 50ms;
 /// A running robot sends several keepalives in this time, so a longer silence needs no probe.
 constexpr Duration kMaxKeepaliveSilence = 1s;
+/// A process that starts while its predecessor shuts down overlaps with it for up to this long. It
+/// repeats its Request at the second interval meanwhile.
+constexpr Duration kMaxSuccessorOverlap = 1s;
+constexpr Duration kSuccessorRetryInterval = 50ms;
 constexpr std::size_t kMaxOtherProcessCount = 8;
 
 }  // namespace
@@ -52,13 +56,16 @@ DuplicateDetector::Verdict DuplicateDetector::handle_request(TimePoint now, Time
   auto other = std::ranges::find(other_processes_, instance, &OtherProcess::instance);
   if (other == other_processes_.end()) {
     other_processes_.resize(std::min(other_processes_.size(), kMaxOtherProcessCount - 1));
-    other = other_processes_.insert(other_processes_.begin(), {instance, now});
+    other = other_processes_.insert(other_processes_.begin(), {instance, now, now});
   }
   // Unlike `now`, the arrival time does not count a stall of this gateway as the robot's silence.
   const TimePoint answer_time = connection_.get_last_answer_time();
   const bool is_silent = arrival_time >= answer_time + kMaxKeepaliveSilence;
   if (has_answered_since(other->probe_time)) {
     other->is_duplicate = true;
+    if (!is_silent && now < other->first_time + kMaxSuccessorOverlap) {
+      return {.remaining_time = kSuccessorRetryInterval};
+    }
     if (!is_silent) {
       duplicate_expiry_ = now + kDuplicateReportTime;
       return {.is_duplicate = true};

@@ -36,6 +36,7 @@ class DuplicateDetector {
  private:
   struct OtherProcess {
     std::uint64_t instance = 0;
+    TimePoint first_time;       ///< Of its first Request.
     TimePoint probe_time;       ///< Since when the peer is probed because of it.
     bool is_duplicate = false;  ///< Whether it has ever been proved to run beside the peer.
   };
