@@ -53,6 +53,11 @@ The host rejects the probe within the send call, but the error could be that of 
 Errors of another host are limited to one per second, so withholding datagrams would lose seconds after a restart. Those
 datagrams stay `forwarded`, and `ChannelReadiness::unreachable` makes robots leave the gateway.
 
+### Merged gaps
+
+Beyond 512 waiting gaps, the last one grew over everything after it. That was exact for a stall, but in a lasting overflow it covered
+datagrams that were read. Now it grows only while nothing was sent. Beyond 1,024 gaps, datagrams wait for the notices.
+
 ### What was given up
 
 - A planned move no longer waits until a plain socket is read.
@@ -60,3 +65,12 @@ datagrams stay `forwarded`, and `ChannelReadiness::unreachable` makes robots lea
 - A notice is never repeated. A refusal notice has the total instead, in a field that was 0.
 
 All workers now share one `ConsumerQueue` under a mutex, instead of one each with shared atomics. Their samples no longer grow with their number.
+
+## Result
+
+`bench load --robots 100 --warmup 2 --duration 3 --interface gateway-daemon`, five alternating runs on four cores of a very busy host, in
+gateway µs per datagram: 23.9 (23.2 to 26.4) before, and 17.5 (16.5 to 18.0) after. The library, as a control for the other changes between
+the two builds, had 9.0 and 7.9 before, and 8.9 and 6.6 after. The cost of receipts was not measured.
+
+`src/daemon/channels` has about 4,200 lines, against a target of 3,800. Receipts take 340, the host interface for virtual time 230, and the
+port layer that local clients share 410. Only a feature could have closed the rest: stall protection without `udp_diag` takes 190.

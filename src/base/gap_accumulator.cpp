@@ -24,11 +24,6 @@ void GapAccumulator::add_gap(Gap gap) {
     gap = merge_gaps(gap, *last);
   }
   gaps_.insert(gaps_.erase(first, last), gap);
-  if (gaps_.size() > std::max<std::size_t>(max_gap_count_, 1)) {
-    const Gap newest = gaps_.back();
-    gaps_.pop_back();
-    gaps_.back() = merge_gaps(gaps_.back(), newest);
-  }
 }
 
 }  // namespace mpdgram

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <limits>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "mpdgram/events.h"
@@ -13,11 +13,8 @@ namespace mpdgram {
 /// maximal gaps, until they can be reported.
 class GapAccumulator {
  public:
-  /// `next_sequence` is the first number that skip_to and add_delivery account for. Beyond
-  /// `max_gap_count` gaps, the last two merge and so also cover the numbers between them.
-  explicit GapAccumulator(SequenceNumber next_sequence = 0,
-                          std::size_t max_gap_count = std::numeric_limits<std::size_t>::max())
-      : next_sequence_(next_sequence), max_gap_count_(max_gap_count) {}
+  /// `next_sequence` is the first number that skip_to and add_delivery account for.
+  explicit GapAccumulator(SequenceNumber next_sequence = 0) : next_sequence_(next_sequence) {}
 
   /// Gaps may come in any order, and may overlap.
   void add_gap(Gap gap);
@@ -45,13 +42,13 @@ class GapAccumulator {
     return gap;
   }
 
+  [[nodiscard]] std::span<const Gap> get_gaps() const { return gaps_; }
   [[nodiscard]] bool empty() const { return gaps_.empty(); }
   /// Returns the number after the latest delivery or gap.
   [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
 
  private:
   SequenceNumber next_sequence_;
-  std::size_t max_gap_count_;
   std::vector<Gap> gaps_;
 };
 

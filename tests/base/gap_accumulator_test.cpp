@@ -34,13 +34,5 @@ TEST(GapAccumulatorTest, SortsGapsAndMergesThoseThatTouch) {
   EXPECT_THAT(pop_gaps(accumulator), ElementsAre(Gap{1, 1}, Gap{5, 7}, Gap{20, 1}));
 }
 
-TEST(GapAccumulatorTest, ExtendsLastGapBeyondMaxGapCount) {
-  GapAccumulator accumulator{0, 2};
-  for (const SequenceNumber sequence : {1U, 3U, 5U, 9U}) {
-    accumulator.add_gap({sequence, 1});
-  }
-  EXPECT_THAT(pop_gaps(accumulator), ElementsAre(Gap{1, 1}, Gap{3, 7}));
-}
-
 }  // namespace
 }  // namespace mpdgram

@@ -154,6 +154,37 @@ TEST_P(FullSocketTest, GapNoticesNameExactlyTheDatagramsThatWereNotSent) {
   EXPECT_EQ(read_sequences.size() + gap_sequences.size() == dispositions.size(), GetParam());
 }
 
+TEST_P(FullSocketTest, MergedGapNoticesNameNoSentDatagram) {
+  lifetime = kMaxLifetime;
+  std::vector<std::string> texts;
+  for (int step = 0; step < 5000; ++step) {  // The application reads a tenth.
+    for (int index = 0; index < 10; ++index) {
+      append_datagram(std::string(1200, 'x'));
+      dispositions.emplace_back(delivered);  // On another channel.
+    }
+    run_for(1ms);
+    if (const auto datagram = get_application().read_datagram()) {
+      texts.push_back(datagram->text);
+    }
+  }
+  for (int count = 0; count < 3; ++count) {
+    std::ranges::move(read_until_idle(), std::back_inserter(texts));
+  }
+
+  std::ptrdiff_t named_count = 0;
+  for (const std::string& text : texts) {
+    const Payload bytes = to_payload(text);
+    const auto count = wire::ByteReader{bytes.subspan(4)}.read_integer<std::uint32_t>();
+    const auto first = wire::ByteReader{bytes.subspan(16)}.read_integer<SequenceNumber>();
+    const auto named = std::span{dispositions}.subspan(first, text[1] == 0 ? 0 : count);
+    ASSERT_EQ(std::ranges::count(named, forwarded), 0) << first;
+    named_count += std::ranges::count(named, dropped);
+  }
+  EXPECT_GT(named_count, 30'000);
+  // Without udp_diag, the socket can overflow with a notice.
+  EXPECT_TRUE(named_count == std::ranges::count(dispositions, dropped) || !GetParam());
+}
+
 TEST_P(FullSocketTest, StopsDuringStallAndReportsGapAfterwards) {
   write_datagram("unread");
   run_for(100ms);

@@ -5,7 +5,8 @@
 namespace mpdgram::daemon {
 namespace {
 
-/// Beyond this, the last gap grows over the sequence numbers of other channels.
+/// Beyond this, the last gap grows over the sequence numbers of other channels, unless a datagram
+/// was sent in between. Beyond twice as many, the gaps are urgent.
 constexpr std::size_t kMaxPendingGapCount = 512;
 /// Beyond this, the oldest change of reachability is discarded, or else the oldest notice.
 constexpr std::size_t kMaxNoticeCount = 256;
@@ -28,10 +29,15 @@ void NoticeQueue::add_notice(const HeaderRecord& record) {
       return record.type == RecordType::gap && queued.type == RecordType::reset &&
              queued.epoch == record.epoch;
     });
-    entry = entries_.insert(successor, {record, GapAccumulator{0, kMaxPendingGapCount}});
+    entry = entries_.insert(successor, {record, GapAccumulator{}});
   }
   if (record.type == RecordType::gap) {
-    entry->gaps.add_gap({record.sequence, record.count});
+    const auto gaps = entry->gaps.get_gaps();
+    const bool is_merged = gaps.size() >= kMaxPendingGapCount &&
+                           std::pair{record.epoch, gaps.back().first_sequence} > latest_send_;
+    const SequenceNumber first =
+        is_merged ? std::min(gaps.back().first_sequence, record.sequence) : record.sequence;
+    entry->gaps.add_gap({first, record.sequence + record.count - first});
   }
   if (entries_.size() > kMaxNoticeCount) {
     const auto oldest = find_entry([](const HeaderRecord& queued) {
@@ -57,9 +63,11 @@ void NoticeQueue::remove_first_notice() {
   }
 }
 
-bool NoticeQueue::has_state_change() const {
-  return std::ranges::any_of(entries_,
-                             [](const Entry& entry) { return is_state_change(entry.record.type); });
+bool NoticeQueue::is_urgent() const {
+  return std::ranges::any_of(entries_, [](const Entry& entry) {
+    return is_state_change(entry.record.type) ||
+           entry.gaps.get_gaps().size() > 2 * kMaxPendingGapCount;
+  });
 }
 
 }  // namespace mpdgram::daemon

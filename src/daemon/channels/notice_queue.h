@@ -12,13 +12,15 @@ class NoticeQueue {
  public:
   /// Merges gaps by epoch, and refusals by reason. The payload must have static storage.
   void add_notice(const HeaderRecord& record);
+  void record_send(const Delivery& delivery) { latest_send_ = {delivery.epoch, delivery.sequence}; }
   /// These two need a notice in the queue.
   [[nodiscard]] HeaderRecord get_first_notice() const;
   void remove_first_notice();
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
-  /// Returns true if a notice other than a gap or a refusal waits. No datagram may overtake it.
-  [[nodiscard]] bool has_state_change() const;
+  /// Returns true if no datagram may overtake the notices: a change of the connection is among
+  /// them, or too many gaps are.
+  [[nodiscard]] bool is_urgent() const;
 
  private:
   struct Entry {
@@ -27,6 +29,7 @@ class NoticeQueue {
   };
 
   std::vector<Entry> entries_;
+  std::pair<Epoch, SequenceNumber> latest_send_{};
 };
 
 [[nodiscard]] constexpr bool is_state_change(RecordType type) {

@@ -126,7 +126,7 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
 }
 
 std::optional<ChannelDropReason> UdpEgress::send_deliveries(std::span<const Delivery> deliveries) {
-  if (notices_.has_state_change()) {
+  if (notices_.is_urgent()) {
     return send_error_number_ != 0 ? ChannelDropReason::socket_error
                                    : ChannelDropReason::application_overflow;
   }
@@ -154,6 +154,7 @@ std::optional<ChannelDropReason> UdpEgress::send_deliveries(std::span<const Deli
 
 void UdpEgress::settle_sent_deliveries(TimePoint end_time, std::span<const Delivery> deliveries) {
   latest_send_count_ = deliveries.size();
+  notices_.record_send(deliveries.back());
   // This host rejects a datagram for a closed port within the send call.
   const bool is_rejected = monitor_->lacks_socket() && read_errors() > 0;
   if (!is_rejected) {
@@ -216,7 +217,7 @@ void UdpEgress::write_pending_notices() {
 
 bool UdpEgress::write_first_notice() {
   const TimePoint now = host_.get_time();
-  const bool is_urgent = notices_.has_state_change();
+  const bool is_urgent = notices_.is_urgent();
   if (!is_urgent && !notice_limiter_.has_token(now, kNoticeLimit)) {
     return false;
   }
