@@ -1,6 +1,7 @@
 #include "lab/scenario/loader.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/duration_math.h"
 #include "base/error.h"
@@ -341,6 +342,12 @@ Scenario read_scenario(TableReader root, const std::filesystem::path& path,
   }
   if (!scenario.list_changes.empty() && !overrides.is_simulated) {
     root.reject_key("gateway_list", "only `mpdgram sim` publishes gateway lists");
+  }
+  if (scenario.list_changes.empty() && !scenario.zones.empty() && overrides.is_simulated) {
+    // Robots learn the zones from a list.
+    ListChange list{.version = 1, .members = std::vector<std::uint32_t>(scenario.gateway_count)};
+    std::iota(list.members.begin(), list.members.end(), 0);
+    scenario.list_changes.push_back(std::move(list));
   }
   return scenario;
 }

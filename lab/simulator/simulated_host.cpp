@@ -115,15 +115,8 @@ void SimulatedHost::publish_due_lists() {
   if (latest_change == nullptr) {
     return;
   }
-  membership::GatewayList list{.version = latest_change->version};
-  for (const std::uint32_t gateway : latest_change->members) {
-    list.entries.push_back({fleet_.get_list_entry(gateway)});
-  }
-  for (const std::uint32_t gateway : latest_change->revoked) {
-    list.revoked_keys.push_back(fleet_.gateways[gateway].public_key);
-  }
-  const membership::SignedList signed_list =
-      get_or_throw(membership::sign_list(list, make_authority_key(latest_change->is_forged)));
+  const membership::SignedList signed_list = get_or_throw(membership::sign_list(
+      make_gateway_list(fleet_, *latest_change), make_authority_key(latest_change->is_forged)));
   for (SimulatedWorker& worker : workers_) {
     worker.publish_list(signed_list);
   }

@@ -43,6 +43,25 @@ FleetDefinition::FleetDefinition(const scenario::Scenario& simulated_scenario,
       key_index(application::make_key_index(robots, gateways)),
       gateway_peers(application::append_operators(robots, scenario)) {}
 
+membership::GatewayList make_gateway_list(const FleetDefinition& fleet,
+                                          const scenario::ListChange& change) {
+  membership::GatewayList list{.version = change.version};
+  for (const std::uint32_t gateway : change.members) {
+    membership::ListEntry entry{fleet.get_list_entry(gateway)};
+    if (const scenario::Zone* const zone = fleet.scenario.find_zone(gateway)) {
+      if (!zone->region.empty()) {
+        entry.attributes.push_back("region=" + zone->region);
+      }
+      entry.attributes.push_back("zone=" + zone->name);
+    }
+    list.entries.push_back(std::move(entry));
+  }
+  for (const std::uint32_t gateway : change.revoked) {
+    list.revoked_keys.push_back(fleet.gateways[gateway].public_key);
+  }
+  return list;
+}
+
 SimulatedWorker::SimulatedWorker(history::ProcessId id, const WorkerEnvironment& environment)
     : id_(id),
       shard_(environment.shard),

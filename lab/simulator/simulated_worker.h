@@ -45,6 +45,10 @@ struct FleetDefinition {
   std::vector<Peer> gateway_peers;  ///< The robots and the operators.
 };
 
+/// Returns the list of `change`, with the labels of the scenario's zones.
+[[nodiscard]] membership::GatewayList make_gateway_list(const FleetDefinition& fleet,
+                                                        const scenario::ListChange& change);
+
 /// What a new worker gets from its host and its process. The references must outlive it.
 struct WorkerEnvironment {
   const FleetDefinition& fleet;

@@ -1,7 +1,8 @@
 // Gateways in zones and regions.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "lab/simulator/simulated_worker.h"
 #include "regression/simulation_report.h"
 
 namespace mpdgram::simulator {
@@ -24,6 +25,19 @@ TEST(ZoneTest, DelayAppliesToEachLegOfItsOwnGateways) {
       zone = [{name = "z", gateways = [1, 2], delay_ms = 7}])"),
                 10, 0.5);
   }
+}
+
+TEST(ZoneTest, GatewaysPublishTheLabelsInTheirList) {
+  const auto scenario = scenario::parse_scenario(R"(
+    duration_s = 1
+    gateways = 2
+    path = [{name = "a"}]
+    zone = [{name = "east-a", region = "east", gateways = [1, 2]}])",
+                                                 "zones.toml")
+                            .value();
+  const auto list = make_gateway_list({scenario, {}}, scenario.list_changes.at(0));
+  EXPECT_THAT(list.entries.at(0).attributes, testing::IsEmpty());
+  EXPECT_THAT(list.entries.at(1).attributes, testing::ElementsAre("region=east", "zone=east-a"));
 }
 
 constexpr std::string_view kDrivenRobot = R"(
