@@ -1,5 +1,7 @@
 #include "daemon/channels/socket_inspector.h"
 
+#include <fmt/format.h>
+
 #include "daemon/support.h"
 #include "runtime/io/poller.h"
 #include "runtime/io/udp_socket.h"
@@ -78,6 +80,30 @@ TEST(ProcfsInspectorTest, ReportsGroupAsEmptyWhileOneMemberIs) {
   io::ReceiveBatch storage{64};
   std::ignore = replacement.receive(storage);
   EXPECT_EQ(inspector->find_socket(address, address, {}).value().queue_size, 0);
+}
+
+using SocketTableTest = FileTest;
+
+// A channel without `forward` looks up each new source port of its application.
+TEST_F(SocketTableTest, SampleIntervalCountsOnlyPortsThatStillHaveSockets) {
+  const auto inspector = open_table_inspector(write_file("udp", "")).value();
+  const auto observe_ports = [&](const std::vector<std::uint16_t>& ports) {
+    std::string table = "column titles\n";
+    for (const std::uint16_t port : ports) {
+      table += fmt::format("0: 00000000:{0:04X} 00000000:0000 07 0:0 0:0 0 0 0 {0} 2 0 0\n", port);
+    }
+    write_file("udp", table);
+    for (const std::uint16_t port : ports) {
+      const SocketAddress address{.port = port, .family = AddressFamily::ipv4};
+      EXPECT_TRUE(inspector->find_socket(address, address, {}));
+    }
+    return inspector->get_sample_interval() - kMinSampleInterval;
+  };
+  const Duration socket_interval = observe_ports({1000});
+  for (std::uint16_t port = 1001; port < 1100; ++port) {
+    ASSERT_EQ(observe_ports({port}), socket_interval);
+  }
+  EXPECT_EQ(observe_ports({2000, 2001}), 4 * socket_interval);  // Two samples list two sockets.
 }
 
 INSTANTIATE_TEST_SUITE_P(DefaultAndProcfs, SocketInspectorTest,

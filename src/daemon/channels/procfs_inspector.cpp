@@ -21,8 +21,6 @@
 namespace mpdgram::daemon {
 namespace {
 
-constexpr const char* kIpv4TablePath = "/proc/thread-self/net/udp";
-constexpr const char* kIpv6TablePath = "/proc/thread-self/net/udp6";
 /// Keeps the samples under about a tenth of the time.
 constexpr Duration kSampleIntervalPerSocket = 60us;
 /// While sockets open and close, a socket counts as closed if this many listings omit it.
@@ -83,9 +81,9 @@ std::optional<ListedSocket> parse_entry(const std::string& line) {
 
 /// Returns the text of a table of sockets. Each read call walks the kernel's hash table from its
 /// start, so none follows one that had space for another line.
-std::string read_socket_table(const char* path) {
+std::string read_socket_table(const std::string& path) {
   constexpr ssize_t kMinFullPageSize = 3584;
-  const io::FileDescriptor file{open(path, O_RDONLY | O_CLOEXEC)};
+  const io::FileDescriptor file{open(path.c_str(), O_RDONLY | O_CLOEXEC)};
   std::array<char, 8192> buffer{};
   std::string text;
   for (ssize_t size = kMinFullPageSize; size >= kMinFullPageSize;) {
@@ -97,6 +95,8 @@ std::string read_socket_table(const char* path) {
 
 class ProcfsInspector final : public SocketInspector {
  public:
+  explicit ProcfsInspector(const std::string& ipv4_path) : paths_{ipv4_path, ipv4_path + "6"} {}
+
   std::optional<SocketSample> find_socket(const SocketAddress& source,
                                           const SocketAddress& destination,
                                           Duration max_age) override {
@@ -109,16 +109,16 @@ class ProcfsInspector final : public SocketInspector {
 
   [[nodiscard]] Duration get_sample_interval() const override {
     return kMinSampleInterval +
-           kSampleIntervalPerSocket * std::ssize(entries_) * std::ssize(observed_ports_);
+           kSampleIntervalPerSocket * std::ssize(entries_) * std::max(open_port_count_, 1);
   }
 
  private:
   /// By local port and inode, because the kernel repeats a line if a socket opens during the read.
   using Entries = absl::btree_map<std::pair<std::uint16_t, std::uint64_t>, ListedSocket>;
 
-  [[nodiscard]] static Entries list_entries() {
+  [[nodiscard]] Entries list_entries() const {
     Entries entries;
-    for (const char* path : {kIpv4TablePath, kIpv6TablePath}) {
+    for (const std::string& path : paths_) {
       std::istringstream file{read_socket_table(path)};
       std::string line;
       std::getline(file, line);  // The column titles.
@@ -153,6 +153,11 @@ class ProcfsInspector final : public SocketInspector {
         break;
       }
     }
+    open_port_count_ = 0;
+    for (auto entry = entries_.begin(); entry != entries_.end();
+         entry = entries_.upper_bound({entry->first.first, UINT64_MAX})) {
+      open_port_count_ += is_observed(entry->first) ? 1 : 0;
+    }
     read_time_ = io::read_host_time();
   }
 
@@ -172,18 +177,20 @@ class ProcfsInspector final : public SocketInspector {
     return emptiest;
   }
 
+  std::array<std::string, 2> paths_;
   Entries entries_;
   absl::flat_hash_set<std::uint16_t> observed_ports_;  ///< Those passed to find_socket.
+  int open_port_count_ = 0;  ///< Of those with a socket. Only they are sampled.
   TimePoint read_time_ = kDistantPast;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<SocketInspector>> open_procfs_inspector() {
-  if (!std::ifstream{kIpv4TablePath}) {
-    return io::make_system_error(std::string{"cannot read "} + kIpv4TablePath);
+Result<std::unique_ptr<SocketInspector>> open_table_inspector(const std::string& ipv4_path) {
+  if (!std::ifstream{ipv4_path}) {
+    return io::make_system_error("cannot read " + ipv4_path);
   }
-  return std::make_unique<ProcfsInspector>();
+  return std::make_unique<ProcfsInspector>(ipv4_path);
 }
 
 }  // namespace mpdgram::daemon

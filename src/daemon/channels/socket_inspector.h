@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "mpdgram/address.h"
 #include "mpdgram/clock.h"
@@ -36,10 +37,15 @@ class SocketInspector {
 
 /// Uses sock_diag(7). Fails on a kernel without udp_diag, such as NVIDIA's.
 [[nodiscard]] Result<std::unique_ptr<SocketInspector>> open_sock_diag_inspector();
+/// Reads the table of sockets at `ipv4_path`, and that of IPv6, whose path also ends with "6".
+[[nodiscard]] Result<std::unique_ptr<SocketInspector>> open_table_inspector(
+    const std::string& ipv4_path);
 /// Uses /proc/net/udp, which every kernel has. A sample lists all sockets, and takes 17 ms with the
 /// 3,000 of a gateway. It lacks `max_queue_size`, and is that of the emptiest member of an
 /// SO_REUSEPORT group, so that one hung member does not stop the others.
-[[nodiscard]] Result<std::unique_ptr<SocketInspector>> open_procfs_inspector();
+[[nodiscard]] inline Result<std::unique_ptr<SocketInspector>> open_procfs_inspector() {
+  return open_table_inspector("/proc/thread-self/net/udp");
+}
 
 [[nodiscard]] inline Result<std::unique_ptr<SocketInspector>> open_socket_inspector() {
   return open_sock_diag_inspector().or_else([](const Error&) { return open_procfs_inspector(); });
