@@ -60,9 +60,8 @@ std::uint32_t ReceiptPort::add_tracker(ReceiptTracker& tracker) {
   return next_tracker_id_;
 }
 
-receipts::Header ReceiptPort::make_header(bool has_version_1_header) const {
-  receipts::Header header;
-  header.flags = has_version_1_header ? receipts::Header::kHasVersion1Header : 0;
+receipts::Header ReceiptPort::make_header(std::uint8_t flags) const {
+  receipts::Header header{.flags = flags};
   header.receipt_port = socket_->get_local_address().port;
   header.clock_id = host_.get_clock_id();
   return header;

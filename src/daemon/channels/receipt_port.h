@@ -30,7 +30,7 @@ class ReceiptPort {
   void remove_tracker(std::uint32_t tracker_id) { trackers_.erase(tracker_id); }
 
   /// Returns a header without a deadline and a token. Needs the socket.
-  [[nodiscard]] receipts::Header make_header(bool has_version_1_header) const;
+  [[nodiscard]] receipts::Header make_header(std::uint8_t flags) const;
   /// Returns the token of a tracker's datagram `index`, and the random nonce in it.
   [[nodiscard]] std::pair<receipts::Token, std::uint32_t> make_token(std::uint32_t tracker_id,
                                                                      std::uint32_t index) const;

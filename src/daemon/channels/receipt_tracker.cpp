@@ -22,7 +22,8 @@ ReceiptTracker::~ReceiptTracker() {
 
 receipts::Header ReceiptTracker::make_header(TimePoint now, const Delivery& delivery,
                                              std::size_t batch_index) {
-  receipts::Header header = port_.make_header(add_notice_ != nullptr);
+  receipts::Header header =
+      port_.make_header(add_notice_ ? receipts::Header::kHasVersion1Header : 0);
   header.remaining_us = static_cast<std::uint32_t>((delivery.deadline - now) / 1us);
   header.deadline_ns = static_cast<std::uint64_t>(delivery.deadline.time_since_epoch() / 1ns);
   std::tie(header.token, nonces_[batch_index]) = port_.make_token(

@@ -176,21 +176,15 @@ void UdpChannel::offer_burst(TimePoint now) {
   options.token = refusals_.allocate_tokens(burst.batch.size());
   if (burst.follows_refusal) {
     drop_datagrams(now, ChannelDropReason::frame_refused, burst.batch.size());
-  } else {
-    send_batch(now, burst.batch, options);
-  }
-}
-
-void UdpChannel::send_batch(TimePoint now, Batch batch, const SendOptions& options) {
-  const SendResult result = context_.worker.ports.send_batch(context_.peer, batch, options);
-  if (result) {
     return;
   }
-  const RefusalReason reason = result.error().reason;
-  if (reason == RefusalReason::would_block) {
-    bursts_.handle_refusal();
+  if (const auto result = context_.worker.ports.send_batch(context_.peer, burst.batch, options);
+      !result) {
+    if (result.error().reason == RefusalReason::would_block) {
+      bursts_.handle_refusal();
+    }
+    refusals_.add_refusals(now, to_string(result.error().reason), burst.batch.size());
   }
-  refusals_.add_refusals(now, to_string(reason), batch.size());
 }
 
 void UdpChannel::drop_datagrams(TimePoint now, ChannelDropReason reason, std::uint64_t count) {

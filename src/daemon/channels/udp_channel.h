@@ -44,7 +44,6 @@ class UdpChannel {
   void handle_datagram(TimePoint now, const ReceivedPacket& packet);
   /// Returns true if `source` may become the destination of a channel without `forward`.
   [[nodiscard]] bool may_replace_destination(TimePoint now, const SocketAddress& source);
-  void send_batch(TimePoint now, Batch batch, const SendOptions& options);
   void drop_datagrams(TimePoint now, ChannelDropReason reason, std::uint64_t count);
 
   ChannelContext& context_;

@@ -239,8 +239,8 @@ bool UdpEgress::write_first_notice() {
 bool UdpEgress::send_notice(const HeaderRecord& record) {
   std::optional<receipts::Header> prefix;
   if (config_.has_receipts) {
-    prefix = context_.worker.receipt_port.make_header(true);
-    prefix->flags |= receipts::Header::kIsNotice;
+    prefix = context_.worker.receipt_port.make_header(receipts::Header::kIsNotice |
+                                                      receipts::Header::kHasVersion1Header);
   }
   const Payload notice = context_.worker.encoder.encode_record(record, config_.send_options.channel,
                                                                context_.peer_name, prefix);

@@ -93,8 +93,8 @@ class UdpEgress : public EgressHook {
   const ChannelConfig& config_;
   ChannelSocket& socket_;
   int send_error_number_ = 0;
-  std::size_t latest_send_count_ =
-      0;  ///< Of datagrams, until an ICMP error counts them as dropped.
+  /// Of datagrams, until an ICMP error counts them as dropped.
+  std::size_t latest_send_count_ = 0;
   std::optional<ChannelDropReason> logged_drop_reason_;  ///< Since the latest successful send.
   SocketAddress source_;  ///< Unspecified: the kernel selects the IP address.
   NoticeQueue notices_;   ///< Empty without `monitor_`.

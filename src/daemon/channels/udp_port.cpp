@@ -7,7 +7,8 @@
 
 #include "base/address_checks.h"
 #include "base/error.h"
-#include "daemon/channels/egress_batcher.h"
+#include "base/prefetch.h"
+#include "daemon/channels/delivery_batch.h"
 #include "daemon/channels/forward_host.h"
 #include "daemon/common/logging.h"
 #include "runtime/io/tracked_host.h"
@@ -27,16 +28,15 @@ constexpr Duration kSliceDuration = 500us;
 class UdpPort final : public ApplicationPort {
  public:
   UdpPort(PortSet& ports, std::span<const ChannelConfig> configs, SharedChannelState* shared,
-          std::unique_ptr<ChannelHost> host, io::Notifier lookup_notifier)
+          std::unique_ptr<ChannelHost> host)
       : configs_(configs.begin(), configs.end()),
         shared_(shared),
         host_(std::move(host)),
         worker_{ports, *host_, shared != nullptr ? shared->consumers : own_consumers_} {
-    const auto notifier = std::make_shared<io::Notifier>(std::move(lookup_notifier));
     for (std::size_t index = 0; index < configs_.size(); ++index) {
       channels_.set(configs_[index].send_options.channel);
       if (const std::string& name = configs_[index].forward_host; !name.empty()) {
-        forward_hosts_.emplace_back(index, io::TrackedHost{name, notifier});
+        forward_hosts_.emplace_back(index, io::TrackedHost{name, nullptr});
       }
     }
     update_timer();
@@ -117,7 +117,7 @@ class UdpPort final : public ApplicationPort {
   void write_delivery(const Delivery& delivery, std::string_view peer_name) override {
     PeerChannels& peer = find_or_add_peer(delivery.peer, peer_name);
     if (const auto& channel = peer.channels[find_channel_index(delivery.channel)]) {
-      batcher_.append_delivery(channel->get_egress(), delivery);
+      append_delivery(channel->get_egress(), delivery);
     } else {
       peer.context.counters.count_drops(ChannelDropReason::socket_error);
     }
@@ -128,7 +128,7 @@ class UdpPort final : public ApplicationPort {
         report != nullptr && report->outcome != Outcome::refused) {
       return;
     }
-    batcher_.flush();  // A notice must follow the earlier deliveries.
+    flush_batch();  // A notice must follow the earlier deliveries.
     for (const auto& channel : find_or_add_peer(event.peer, peer_name).channels) {
       if (channel) {
         channel->handle_event(host_->get_time(), event);
@@ -137,12 +137,12 @@ class UdpPort final : public ApplicationPort {
   }
 
   void flush() override {
-    batcher_.flush();
+    flush_batch();
     update_timer();
   }
 
   void remove_peer(PeerId peer) override {
-    batcher_.flush();
+    flush_batch();
     offer_bursts(host_->get_time(), kNever);
     peers_.erase(peer);
     peer_order_.erase(peer);
@@ -159,6 +159,28 @@ class UdpPort final : public ApplicationPort {
     absl::InlinedVector<std::unique_ptr<UdpChannel>, 4> channels;
   };
 
+  /// Collects consecutive deliveries for one UdpEgress, so that they take one system call.
+  void append_delivery(UdpEgress& egress, const Delivery& delivery) {
+    if (delivery.payload.size() > kMaxPacketSize) {
+      flush_batch();
+      egress.write_deliveries({&delivery, 1});
+      return;
+    }
+    if (!batch_.can_append(delivery)) {
+      prefetch_object(egress);  // It loads during the system call.
+      flush_batch();
+    }
+    batch_egress_ = &egress;
+    batch_.append_delivery(delivery);
+  }
+
+  void flush_batch() {
+    if (!batch_.is_empty()) {
+      batch_egress_->write_deliveries(batch_.get_deliveries());
+      batch_.clear();
+    }
+  }
+
   [[nodiscard]] std::size_t find_channel_index(ChannelId channel) const {
     const auto get_id = [](const ChannelConfig& config) { return config.send_options.channel; };
     return static_cast<std::size_t>(std::ranges::find(configs_, channel, get_id) -
@@ -172,7 +194,7 @@ class UdpPort final : public ApplicationPort {
       return peers_.at(peer_id);
     }
     if (entry->second.context.peer_name != name) {
-      batcher_.flush();
+      flush_batch();
       entry->second.context.peer_name = name;
     }
     return entry->second;
@@ -346,17 +368,16 @@ class UdpPort final : public ApplicationPort {
   absl::node_hash_map<PeerId, PeerChannels> peers_;
   absl::btree_set<PeerId> peer_order_;         ///< The keys of `peers_`.
   std::vector<UdpChannel*> ingress_channels_;  ///< Those with a burst.
-  EgressBatcher batcher_;
+  UdpEgress* batch_egress_ = nullptr;          ///< Valid while `batch_` is not empty.
+  DeliveryBatch batch_;
 };
 
 }  // namespace
 
 Result<void> add_udp_port(PortSet& ports, std::span<const ChannelConfig> configs,
                           SharedChannelState* shared, Result<std::unique_ptr<ChannelHost>> host) {
-  auto notifier = io::Notifier::open();
-  return check_all(host, notifier).and_then([&] {
-    auto port =
-        std::make_unique<UdpPort>(ports, configs, shared, std::move(*host), std::move(*notifier));
+  return check_all(host).and_then([&] {
+    auto port = std::make_unique<UdpPort>(ports, configs, shared, std::move(*host));
     return port->open_receipt_port()
         .and_then([&] {
           return shared == nullptr ? port->open_channels(kOnlyPeer, "-") : Result<void>{};

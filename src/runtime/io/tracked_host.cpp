@@ -50,7 +50,9 @@ void TrackedHost::start_lookup() {
   start_background_thread([promise = std::move(promise), host_port = host_port_,
                            notifier = notifier_]() mutable {
     promise.set_value(resolve_addresses(host_port));
-    notifier->notify();
+    if (notifier) {
+      notifier->notify();
+    }
   }).detach();
   lookup_ = std::move(future);
   next_lookup_time_ = kNever;

@@ -14,7 +14,7 @@ namespace mpdgram::io {
 /// the destructor too. After a failed lookup, the previous addresses stay in use.
 class TrackedHost {
  public:
-  /// `notifier` is notified when a lookup ends.
+  /// `notifier`, unless it is null, is notified when a lookup ends.
   TrackedHost(std::string host_port, std::shared_ptr<Notifier> notifier);
 
   /// Empty until a lookup succeeds. Addresses keep their order for as long as they are listed,
