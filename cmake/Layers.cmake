@@ -38,6 +38,7 @@ set(MPDGRAM_PROGRAM_LAYERS
   src/takeover/operator
   src/daemon/common
   src/daemon/config
+  src/daemon/ports
   src/daemon/channels
   src/daemon/clients
   src/daemon/status

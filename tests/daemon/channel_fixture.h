@@ -1,7 +1,7 @@
 #pragma once
 
-#include "daemon/channels/port_token.h"
 #include "daemon/channels/udp_port.h"
+#include "daemon/ports/port_token.h"
 #include "daemon/virtual_host.h"
 
 namespace mpdgram::daemon {

@@ -1,1 +1,1 @@
-mpdgram_add_module(daemon_channels DEPENDS mpdgram_daemon_config)
+mpdgram_add_module(daemon_channels DEPENDS mpdgram_daemon_config mpdgram_daemon_ports)

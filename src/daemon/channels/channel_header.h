@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/receipt_format.h"
-#include "daemon/channels/delivery.h"
+#include "daemon/ports/delivery.h"
 #include "runtime/io/udp_socket.h"
 
 namespace mpdgram::daemon {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "daemon/channels/channel_counters.h"
 #include "daemon/channels/channel_host.h"
 #include "daemon/channels/consumer_share.h"
+#include "daemon/ports/channel_counters.h"
 
 namespace mpdgram::daemon {
 

@@ -5,7 +5,7 @@
 #include <cassert>
 #include <span>
 
-#include "daemon/channels/delivery.h"
+#include "daemon/ports/delivery.h"
 #include "runtime/io/udp_socket.h"
 
 namespace mpdgram::daemon {

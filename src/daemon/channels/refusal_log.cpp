@@ -1,7 +1,7 @@
 #include "daemon/channels/refusal_log.h"
 
-#include "daemon/channels/channel_counters.h"
 #include "daemon/common/logging.h"
+#include "daemon/ports/channel_counters.h"
 
 namespace mpdgram::daemon {
 namespace {

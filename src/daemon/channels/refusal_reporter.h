@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "daemon/channels/port_token.h"
 #include "daemon/channels/udp_egress.h"
+#include "daemon/ports/port_token.h"
 
 namespace mpdgram::daemon {
 

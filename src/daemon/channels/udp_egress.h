@@ -6,10 +6,10 @@
 #include <boost/intrusive/list.hpp>
 
 #include "daemon/channels/notice_queue.h"
-#include "daemon/channels/port_set.h"
 #include "daemon/channels/receipt_tracker.h"
 #include "daemon/channels/refusal_log.h"
 #include "daemon/config/config.h"
+#include "daemon/ports/port_set.h"
 
 namespace mpdgram::daemon {
 

@@ -3,7 +3,7 @@
 #include <span>
 
 #include "daemon/channels/port_registry.h"
-#include "daemon/channels/port_set.h"
+#include "daemon/ports/port_set.h"
 
 namespace mpdgram::daemon {
 

@@ -1,1 +1,1 @@
-mpdgram_add_module(daemon_clients DEPENDS mpdgram_daemon_channels mpdgram_ipc)
+mpdgram_add_module(daemon_clients DEPENDS mpdgram_daemon_ports mpdgram_ipc)

@@ -4,12 +4,12 @@
 #include <set>
 
 #include "base/error.h"
-#include "daemon/channels/port_token.h"
 #include "daemon/clients/client_session.h"
 #include "daemon/clients/peer_summary.h"
 #include "daemon/clients/rate_allocator.h"
 #include "daemon/common/channel_ids.h"
 #include "daemon/common/logging.h"
+#include "daemon/ports/port_token.h"
 #include "runtime/io/clock.h"
 
 namespace mpdgram::daemon {

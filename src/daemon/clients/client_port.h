@@ -4,8 +4,8 @@
 
 #include <functional>
 
-#include "daemon/channels/port_set.h"
 #include "daemon/clients/client_listener.h"
+#include "daemon/ports/port_set.h"
 
 namespace mpdgram::daemon {
 

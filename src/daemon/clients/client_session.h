@@ -8,8 +8,8 @@
 
 #include "base/duration_math.h"
 #include "base/ring_queue.h"
-#include "daemon/channels/port_set.h"
 #include "daemon/clients/client_listener.h"
+#include "daemon/ports/port_set.h"
 #include "runtime/ipc/message_stream.h"
 #include "runtime/ipc/transmission_table.h"
 

@@ -1,2 +1,2 @@
 mpdgram_add_module(daemon_services
-  DEPENDS mpdgram_daemon_clients mpdgram_daemon_status mpdgram_daemon_takeover)
+  DEPENDS mpdgram_daemon_channels mpdgram_daemon_clients mpdgram_daemon_status mpdgram_daemon_takeover)

@@ -12,7 +12,7 @@
 #include "base/link_usage.h"
 #include "base/robot_counters.h"
 #include "core/gateway/service_states.h"
-#include "daemon/channels/channel_counters.h"
+#include "daemon/ports/channel_counters.h"
 #include "mpdgram/statistics.h"
 #include "takeover/health.h"
 

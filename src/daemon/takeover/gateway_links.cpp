@@ -5,8 +5,8 @@
 #include <fmt/format.h>
 
 #include "api/socket_endpoints.h"
-#include "daemon/channels/port_token.h"
 #include "daemon/common/logging.h"
+#include "daemon/ports/port_token.h"
 #include "runtime/io/background_thread.h"
 #include "runtime/io/clock.h"
 #include "runtime/log/log_config.h"

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "daemon/channels/port_set.h"
-#include "daemon/channels/port_token.h"
+#include "daemon/ports/port_set.h"
+#include "daemon/ports/port_token.h"
 #include "takeover/host.h"
 
 namespace mpdgram::daemon {

@@ -5,8 +5,8 @@
 
 #include "base/channel_set.h"
 #include "base/transmission.h"
-#include "daemon/channels/channel_counters.h"
-#include "daemon/channels/delivery.h"
+#include "daemon/ports/channel_counters.h"
+#include "daemon/ports/delivery.h"
 
 namespace mpdgram::daemon {
 

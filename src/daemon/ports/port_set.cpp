@@ -1,7 +1,7 @@
-#include "daemon/channels/port_set.h"
+#include "daemon/ports/port_set.h"
 
-#include "daemon/channels/port_token.h"
 #include "daemon/common/logging.h"
+#include "daemon/ports/port_token.h"
 
 namespace mpdgram::daemon {
 

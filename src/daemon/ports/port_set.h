@@ -5,8 +5,8 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "daemon/channels/application_port.h"
-#include "daemon/channels/channel_counters.h"
+#include "daemon/ports/application_port.h"
+#include "daemon/ports/channel_counters.h"
 #include "runtime/io/poller.h"
 
 namespace mpdgram::daemon {

@@ -1,0 +1,1 @@
+mpdgram_add_module(daemon_ports DEPENDS mpdgram_daemon_common)
