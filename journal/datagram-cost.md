@@ -142,7 +142,7 @@ ran at the same time on one machine with 8 cores and 150 robots each, and swappe
 
 One robot at 5,000 datagrams/s has a warm cache, and was at 1.09 (1.04 to 1.13). Prefetching only after 400 µs without
 input gave 1.05 (1.02 to 1.09). **Missed:** on a faster machine the robot is still 7 to 15% above 449e8c0
-([figures](../docs/measurements.md#cpu-time-beside-release-020)), and the gain of prefetching there was not measured by itself.
+([figures](../docs/measurements.md#cost)), and the gain of prefetching there was not measured by itself.
 
 ## The gateway's cold cache
 

@@ -25,7 +25,7 @@ Runs on the development machine vary by 10%, so most rows count instructions or 
 | A flush starts in the buffer of the socket used last; the queue prefetches its next payload | Not measured by themselves |
 | The new policer model replays its history less often | 24.5 million instructions fell to 4. It had run after every random loss |
 
-[The measurements](../docs/measurements.md#cpu-time-beside-release-020) have the result for e2bb0be: **parity is not shown.** Two
+[The measurements](../docs/measurements.md#cost) have the result for e2bb0be: **parity is not shown.** Two
 cases are 6 and 11% above 0.2.0, and the others within 3%. An earlier series, on a build that also planned confirmations late (below), had 16% and 11% more for one
 connection through C++ and C, 5% more through Python, and 1 to 3% less elsewhere. The simulation still executes about 1,000 million instructions,
 because other features were added meanwhile.

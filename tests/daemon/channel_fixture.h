@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include "daemon/channels/udp_port.h"
 #include "daemon/ports/port_token.h"
 #include "daemon/virtual_host.h"
@@ -105,7 +107,7 @@ class ChannelFixture : public FileTest, public MockTransport {
   void append_datagram(std::string_view text, std::size_t robot_index = 0, Duration age = {}) {
     Delivery delivery = make_delivery(text, network.now - age, lifetime);
     delivery.peer = static_cast<PeerId>(robot_index);
-    get_ports(robot_index).write_delivery(delivery, "r" + std::to_string(robot_index));
+    get_ports(robot_index).write_delivery(delivery, fmt::format("r{}", robot_index));
   }
   void write_datagram(std::string_view text, std::size_t robot_index = 0, Duration age = {}) {
     append_datagram(text, robot_index, age);

@@ -107,6 +107,7 @@ TEST(FieldCodecTest, EncodingIsAsDocumented) {
 }
 
 TEST(FieldCodecTest, EveryKindOfMemberSurvivesRoundTrip) {
+  const Inner inner{1, "inner"};
   const AllKinds full{true,
                       -3,
                       0.25,
@@ -117,7 +118,7 @@ TEST(FieldCodecTest, EveryKindOfMemberSurvivesRoundTrip) {
                       "view",
                       {std::byte{0}, std::byte{1}},
                       0x80001,
-                      {1, "inner"},
+                      inner,
                       Inner{.count = 0},
                       0,
                       {{0, ""}, {2, "two"}},

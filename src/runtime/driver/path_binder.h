@@ -43,7 +43,7 @@ class PathBinder {
     bool has_neighbor_socket = false;
     TimePoint socket_open_time;
     std::size_t unanswered_test_count = 0;  ///< Of the newest port.
-    std::size_t silent_port_count = 0;  ///< The new ports during the present silence.
+    std::size_t silent_port_count = 0;      ///< The new ports during the present silence.
     /// The best source address is new, and the path has not been responsive for long since.
     bool has_untested_source = false;
     std::size_t untested_timeout_count = 0;  ///< The expiries of a port while that was so.
