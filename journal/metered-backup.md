@@ -42,10 +42,15 @@ With the chosen rule, stalls of the robot give 0.3% instead of 3.3%, and mixed f
   The wait outlasted the mark, and the frame took the dead primary.
 - **Keeping the mark until a packet arrives after the wait began** made stalls of the sender worse than before (5% against 3%). Packets
   have the kernel's arrival time, which precedes the end of the stall. The mark now ends with any newly read packet.
+- **Sending no measurement train on the backup during the wait** saved under 0.1% of the bytes. A model that tested the rule found the cost: beside frames with
+  a lifetime of 1 s, 98.8 to 99.0% was on time after a death, against 99.7%. Such a frame waits for the link's rate, and blocks the short lifetimes. Not holding those
+  frames changed nothing. With the trains it is 99.5%, and the chosen row above changes by at most 0.1 points.
 - **Waiting for the backup's answer before any use,** as a plain rule, needs a round trip that a 150 ms lifetime does not have.
 
 ## What remains
 
 A stall that outlasts the slack cannot be told from a death before the backup's own timeout. Stalls of 200 ms every 2 s still put about
 4% on the backup (before: 5%), with a lifetime of 150 ms. A backup of 47 ms one way leaves less slack, and carries 3 to 4% under short stalls.
+A backup whose modem sleeps (DRX) has little slack too: 7.4% instead of 9.0%. On real processes, with pauses of 1 to 50 ms, the backup's share of the datagrams fell
+from 12 to 1.0% (gateway paused) and from 13 to 4.4% (robot paused).
 The longest gap after a death is unchanged, except that its 99th percentile rose from 142 to 162 ms where the backup is 20 ms faster than the primary.

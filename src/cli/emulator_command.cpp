@@ -56,6 +56,13 @@ void print_robot_arguments(const scenario::Scenario& scenario, const emulator::E
         const auto [bind, via] = emulator.get_relayed_path(robot, path);
         fmt::print(" --path name={},bind={},via={}", scenario.paths[path].name, bind,
                    fmt::join(via, ",via="));
+        if (const std::uint8_t priority = scenario.paths[path].priority;
+            priority != kDefaultPathPriority) {
+          fmt::print(",priority={}", priority);
+        }
+        if (scenario.paths[path].is_metered) {
+          fmt::print(",metered=true");
+        }
       }
     }
     fmt::print("\n");

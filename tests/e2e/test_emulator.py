@@ -81,3 +81,11 @@ def test_benchmark_measures_the_emulated_loss_through_daemons(fleet, repository_
     [run] = json.loads(result.stdout)
     assert 40 < run["miss_percent"] < 100
     assert run["invalid_datagram_count"] == 0
+
+
+def test_path_arguments_have_the_priority_and_the_metered_flag(fleet):
+    _, (_, primary, _, backup) = fleet.start_emulator(
+        'path = [{name = "a"}, {name = "b", priority = 1, metered = true}]', [fleet.start_gateway()]
+    )
+    assert "priority" not in primary and "metered" not in primary
+    assert backup.endswith(",priority=1,metered=true")

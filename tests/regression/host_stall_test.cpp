@@ -59,6 +59,14 @@ TEST(MeteredBackupLimitTest, BackupWithLittleSpareCapacityKeepsThePromise) {
   EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
 }
 
+TEST(MeteredBackupLimitTest, MixedLifetimesKeepThePromise) {
+  const Report report =
+      simulate_parts({"duration_s = 4.1\nrobots = 120", kPrimaryAndMeteredBackup, R"(
+    traffic = [{rate_pps = 200, size_bytes = 300}, {rate_pps = 200, burst = 10, lifetime_ms = 1000}]
+    event = [{at_s = 2.5, spread_s = 0.5, path = "primary", state = "blackhole"}])"});
+  EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), 0.994);
+}
+
 TEST(MeteredBackupLimitTest, LongLifetimesOutlastLongStalls) {
   const Report report = simulate_parts(
       {"duration_s = 20\nrobots = 2\ndeadline_ms = 1000", kLocalPrimaryAndMeteredBackup,

@@ -81,15 +81,6 @@ TimePoint MeteredPathGuard::compute_failure_time(TimePoint now) const {
   return failure_time;
 }
 
-void MeteredPathGuard::remove_backups(TimePoint now, PathEstimates& estimates) const {
-  if (is_stall_possible(now)) {
-    const auto end = std::remove_if(estimates.begin(), estimates.end(), [this](auto& estimate) {
-      return is_backup(*path::find_path(paths_, estimate.slot));
-    });
-    estimates.erase(end, estimates.end());
-  }
-}
-
 void MeteredPathGuard::apply_state(TimePoint now, PathEstimates& estimates) const {
   if (now > failure_time_) {
     return;

@@ -23,8 +23,6 @@ class MeteredPathGuard {
   /// Must be called after feedback, and before each decision.
   void update_state(TimePoint now);
 
-  /// While a stall is possible, removes the backups from `estimates`.
-  void remove_backups(TimePoint now, PathEstimates& estimates) const;
   /// While a stall is possible, removes the backups on which the peer is silent from `estimates`,
   /// and marks the other paths as overdue.
   void apply_state(TimePoint now, PathEstimates& estimates) const;
