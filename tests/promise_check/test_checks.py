@@ -10,6 +10,8 @@ import pytest
 from sample_history import build_history
 from tools import promise_check
 from tools.promise_check.catalog import SAFETY_CHECKS, TIMING_CHECKS
+from tools.promise_check.delivery_checks import check_gaps_are_complete
+from tools.promise_check.plan import ApplicationKind
 from tools.promise_check.report import ExitStatus, check_history
 
 
@@ -29,6 +31,15 @@ def test_timing_check_detects_only_its_mutation(history, measure):
     result = measure(history)
     assert result.is_within_limit() and result.sample_count > 0
     assert not measure(TIMING_CHECKS[measure](history)).is_within_limit()
+
+
+def test_exec_needs_a_gap_unless_the_daemon_can_have_exited_before_the_report(history):
+    assert history.plan.get_application_kind("robot-6") == ApplicationKind.EXEC
+    without_gap = replace(history, gaps=[gap for gap in history.gaps if gap.node != "robot-6"])
+    assert len(list(check_gaps_are_complete(without_gap))) == 1
+    read_late = replace(without_gap, deliveries=[
+        delivery._replace(receipt_time=history.shutdown_time) for delivery in history.deliveries])
+    assert list(check_gaps_are_complete(read_late)) == []
 
 
 def test_catalog_has_every_check():

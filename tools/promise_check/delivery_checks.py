@@ -6,8 +6,8 @@ from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import replace
 
 from .history import History, Position, get_incoming_stream, is_operator
-from .plan import CHANNELS, GATEWAY_NAMES, LEASED_ROBOT, NODES, Role, list_nodes
-from .records import Delivery
+from .plan import CHANNELS, GATEWAY_NAMES, LEASED_ROBOT, NODES, ApplicationKind, Role, list_nodes
+from .records import Delivery, Gap
 from .workload import MAX_UDP_PAYLOAD_SIZE
 
 # The resolution of lifetimes on the wire, and the wall clock's slew over one lifetime.
@@ -112,14 +112,27 @@ def check_gaps_are_exclusive(history: History) -> Iterator[str]:
         + [(item.node, get_incoming_stream(item), item.sequence) for item in history.deliveries])
 
 
+def can_have_missed_expiry(history: History, successor: Delivery | Gap | None) -> bool:
+    """Return whether the daemon can have exited before `mpdgram exec` reported an earlier drop."""
+    if not successor or history.plan.get_application_kind(successor.node) != ApplicationKind.EXEC:
+        return False
+    exit_time = history.find_exit(successor.node, successor.time).time
+    later = [delivery for delivery in history.deliveries
+             if delivery.node == successor.node and successor.time <= delivery.time < exit_time]
+    return not later or later[-1].time <= later[0].receipt_time
+
+
 def check_gaps_are_complete(history: History) -> Iterator[str]:
     """A receiver that lived until the reset has accounted for every number up to its last one."""
     positions = history.read_positions | history.gaps_by_position.keys()
     resets = history.get_events("reset")
     for stream, sequence in positions:
         # Lease messages use sequence numbers that no application sees.
-        if stream in resets and stream.robot != LEASED_ROBOT:
-            if sequence > 0 and (stream, sequence - 1) not in positions:
+        if (stream in resets and stream.robot != LEASED_ROBOT and sequence > 0
+                and (stream, sequence - 1) not in positions):
+            record = (history.deliveries_by_position.get((stream, sequence))
+                      or history.gaps_by_position.get((stream, sequence)))
+            if not can_have_missed_expiry(history, record):
                 yield f"{stream}: {sequence - 1} is neither delivered nor in a gap"
 
 
