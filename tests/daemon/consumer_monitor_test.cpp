@@ -77,6 +77,92 @@ TEST_F(ConsumerMonitorTest, HungMemberOfGroupDoesNotStopRobotsOfOthers) {
   EXPECT_LE(network.applications[hung_address].get_unread_count(), kInitialStallTimeout / 5ms + 1);
 }
 
+/// r0 and r1 reach different members of an SO_REUSEPORT group. Without udp_diag, the daemon sees
+/// only the shorter queue, so the datagrams for the other member pass for reads, and it detects a
+/// stall of both members later.
+class ReusePortGroupFixture : public ChannelFixture {
+ protected:
+  void open_group(bool has_udp_diag) {
+    const SocketAddress member_address = make_address("127.0.0.1", 6001);
+    network.has_udp_diag = has_udp_diag;
+    open_workers(1);
+    write_datagram("first");
+    network.members[get_application().read_datagram().value().source] = member_address;
+    members = {&network.applications[member_address], &get_application()};
+    members[0]->buffer_size = members[1]->buffer_size = 8 << 20;
+  }
+
+  /// Returns false if the daemon drops the datagram.
+  bool forward_datagram(std::size_t robot_index) {
+    write_datagram(std::string(1200, 'x'), robot_index);
+    return dispositions.back() == forwarded;
+  }
+
+  void drain_member(std::size_t index) {
+    while (members.at(index)->read_datagram()) {
+    }
+  }
+
+  std::array<VirtualApplication*, 2> members{};
+};
+
+/// The parameters are `has_udp_diag`, the members' read interval, and the offset between their
+/// reads.
+class IntervalGroupTest : public ReusePortGroupFixture,
+                          public testing::WithParamInterface<std::tuple<bool, int, int>> {};
+
+TEST_P(IntervalGroupTest, MembersLoseNothingAfterTwoIntervalsUntilTheyHang) {
+  const auto [has_udp_diag, interval_ms, offset_ms] = GetParam();
+  const Duration interval = interval_ms * 1ms;
+  const std::array<Duration, 2> offsets{0ms, offset_ms * 1ms};
+  const Duration max_send_time = 10s + (has_udp_diag ? 1 : 2) * kMaxStallTimeout;
+  open_group(has_udp_diag);
+  int drop_count = 0;
+  int stale_count = 0;
+  for (Duration time{}; time < 14s; time += 10ms) {
+    for (const std::size_t index : {0, 0, 0, 0, 0, 0, 1}) {
+      const bool is_sent = forward_datagram(index);
+      drop_count += !is_sent && time > 2 * interval + offsets[1] + 20ms && time < 10s ? 1 : 0;
+      stale_count += is_sent && time > max_send_time ? 1 : 0;
+    }
+    for (const std::size_t index : {0, 1}) {
+      if (time % interval == offsets.at(index) && time < 10s) {
+        drain_member(index);
+      }
+    }
+    run_for(10ms);
+  }
+  EXPECT_EQ(drop_count, 0);
+  EXPECT_EQ(stale_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, IntervalGroupTest,
+                         testing::Combine(testing::Bool(), testing::Values(250, 500, 1000),
+                                          testing::Values(50, 200)));
+
+class PausedGroupTest : public ReusePortGroupFixture, public testing::WithParamInterface<bool> {};
+
+TEST_P(PausedGroupTest, RarePausesDoNotProlongStallTimeout) {
+  const bool has_udp_diag = GetParam();
+  open_group(has_udp_diag);
+  Duration max_send_time{};
+  for (Duration time{}; time < 20s; time += 10ms) {
+    const Duration pause_time = time % 5s - 4s;
+    for (const std::size_t index : {0, 1}) {
+      if (forward_datagram(index)) {
+        max_send_time = std::max(max_send_time, pause_time);
+      }
+      if (pause_time < 0s) {
+        drain_member(index);
+      }
+    }
+    run_for(10ms);
+  }
+  EXPECT_LE(max_send_time, (has_udp_diag ? 1 : 3) * kMinStallTimeout);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutUdpDiag, PausedGroupTest, testing::Bool());
+
 TEST_F(ConsumerMonitorTest, WorkersDoNotOverfillSocketTogether) {
   open_channel(16);
   for (std::size_t index = 0; index < 400; ++index) {

@@ -74,6 +74,22 @@ TEST_F(UdpChannelTest, PartlySentBatchIsUnknownAndNotSentAgain) {
   EXPECT_THAT(dispositions, ElementsAre(unknown, unknown));
 }
 
+TEST_F(UdpChannelTest, OversizedMessageDoesNotAffectOtherOutcomes) {
+  config.has_receipts = true;
+  config.forward = kRemoteAddress;
+  network.applications[kRemoteAddress];
+  open_channel();
+  write_datagram(std::string(65'490, 'x'));
+  for (int index = 0; index < 10; ++index) {
+    write_datagram("small");
+    send_receipt(get_application().read_datagram().value());
+    run_for(20ms);
+  }
+  EXPECT_EQ(dispositions.front(), dropped);
+  EXPECT_EQ(std::ranges::count(dispositions, delivered), 10);
+  EXPECT_EQ(get_drop_count(ChannelDropReason::socket_error), 1);
+}
+
 TEST_F(UdpChannelTest, ExactlyTheDatagramsThatFitReceiveBufferAreForwarded) {
   get_application().buffer_size = 32'000;
   open_channel();

@@ -11,6 +11,8 @@ std::size_t get_charge(const VirtualDatagram& datagram) {
   return datagram.text.size() < 200 ? 832 : 2304;
 }
 
+constexpr std::size_t kMaxUdpPayloadSize = 65'507;
+
 VirtualApplication* find_application(VirtualNetwork& network, const SocketAddress& source,
                                      const SocketAddress& destination) {
   const auto member = network.members.find(source);
@@ -78,6 +80,10 @@ class VirtualSocket final : public ChannelSocket {
   int send_segments(std::span<const Payload> segments, const io::SegmentOptions& options) override {
     network_.now += std::exchange(network_.next_send_delay, {});
     ++network_.send_call_count;
+    if (std::ranges::any_of(segments,
+                            [](Payload segment) { return segment.size() > kMaxUdpPayloadSize; })) {
+      return EMSGSIZE;
+    }
     const SocketAddress destination = remote_.value_or(options.destination);
     for (const Payload segment : network_.is_discarding ? segments.first(0) : segments) {
       if (auto* const application = find_application(network_, address_, destination)) {
@@ -178,7 +184,15 @@ class VirtualHost final : public ChannelHost, public SocketInspector {
       return std::nullopt;
     }
     SocketSample sample = application->get_sample();
-    sample.max_queue_size = network_.has_udp_diag ? sample.max_queue_size : std::nullopt;
+    if (!network_.has_udp_diag) {
+      // Like ProcfsInspector, which cannot tell which member of a group a flow reaches.
+      sample = network_.applications.at(destination).get_sample();
+      for (const auto& [address, member_address] : network_.members) {
+        sample.queue_size = std::min(
+            sample.queue_size, network_.applications.at(member_address).get_sample().queue_size);
+      }
+      sample.max_queue_size.reset();
+    }
     return sample;
   }
   [[nodiscard]] Duration get_sample_interval() const override {

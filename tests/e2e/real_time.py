@@ -7,6 +7,7 @@ tests and checks their limits; scripts/test.sh does so in the release build, wit
 
 import threading
 import time
+import warnings
 from typing import NamedTuple
 
 TICK_S = 0.005
@@ -51,9 +52,13 @@ class RealTimeChecks:
         assert not self.is_enabled or count <= limit + per_stall * len(stalls), (
             f"{count} {description}, but at most {limit} expected; {stalls=}")
 
-    def check_condition(self, is_true: bool, description: str) -> None:
-        """Requires `is_true`, unless the host has stalled."""
-        assert not self.is_enabled or is_true or self.list_stalls(), f"expected: {description}"
+    def check_condition(self, is_true: bool, description: str, max_stall_s: float = 0) -> None:
+        """Requires `is_true`, unless the host has stalled for more than `max_stall_s` in total."""
+        if self.is_enabled and not is_true:
+            stall_s = sum(stall.end - stall.start for stall in self.list_stalls())
+            message = f"expected: {description}; the host stalled for {stall_s:.3f} s"
+            assert stall_s > max_stall_s, message
+            warnings.warn(message, stacklevel=2)
 
     def check_duration(self, start_time: float, limit_s: float, description: str) -> None:
         """Requires that the host has run for less than `limit_s` since `start_time`."""

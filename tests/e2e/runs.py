@@ -40,7 +40,8 @@ def get_safe_report(fleet, real_time, *arguments):
     assert result.returncode == 0, result.stdout + result.stderr
     report = json.loads(report_path.read_text())
     assert not any(report["violations"].values())
-    real_time.check_condition((report["on_time_ratio"] or 0) > 0.3, "over 30% on time")
+    real_time.check_condition((report["on_time_ratio"] or 0) > 0.3, "over 30% on time",
+                              max_stall_s=0.5)
     assert report["crashed_processes"] == []
     return report
 

@@ -197,6 +197,13 @@ TEST_F(MoveReaderTest, StoppedSecondSocketWithReceiptsCostsNoAcceptedDatagram) {
   EXPECT_LT(get_hold_time(4), kDefaultLifetime + 20ms);
 }
 
+TEST_F(MoveReaderTest, StoppedSecondSocketWithReceiptsDoesNotHoldChannel) {
+  run_drain({{.channel = 4}}, {{4, ReaderKind::stopped_socket}, {4, ReaderKind::client, 2ms}});
+  expect_known_issue("A stopped reader makes a planned move refuse others' datagrams",
+                     results[4].refused_count == 0 && get_hold_time(4) < 75ms,
+                     "the hold took " + std::to_string(get_hold_time(4) / 1ms) + " ms");
+}
+
 TEST_F(MoveReaderTest, RemoteSecondReaderDoesNotHoldChannel) {
   run_drain({{.channel = 4}}, {{4}, {4, ReaderKind::remote_socket, 60ms}});
   expect_prompt_move(4);

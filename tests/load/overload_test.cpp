@@ -82,6 +82,7 @@ TEST(GatewayLoadTest, DegradesVideoEvenlyAndMovesNobodyIfNoGatewayHasSpareCapaci
         std::abs(events[1]["affected_robots"].get<int>() - events[0]["affected_robots"].get<int>());
     EXPECT_LT(events[0]["on_time_ratio"], 0.7) << seed;
     EXPECT_LE(moved_count, 3) << seed;
+    EXPECT_GE(jain_index, 0.96) << seed;
     index_sum += jain_index;
     if (jain_index < 0.99 || moved_count > 0) {
       misses += fmt::format("seed {}: index {:.4f}, {} moved; ", seed, jain_index, moved_count);

@@ -22,6 +22,18 @@ TEST(OpenSenderIssueTest, SparseTrafficSurvivesOneWayPathDeath) {
                     report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
 }
 
+TEST(OpenSenderIssueTest, DrivenRobotSurvivesDeathOfTwoPathsWithMeteredBackup) {
+  const Report report = simulate_parts({kMixedTraffic, R"(
+    duration_s = 3.1
+    robots = 30
+    group = [{driven = true}]
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3}, {name = "b", delay_ms = 25, jitter_ms = 3},
+            {name = "c", delay_ms = 30, jitter_ms = 3, priority = 1, metered = true}]
+    event = [{at_s = 2.5, path = "a", state = "blackhole"}, {at_s = 2.5, path = "b", state = "blackhole"}])"});
+  expect_known_miss("Some path deaths cost over 1% of the next 500 ms",
+                    report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
+}
+
 TEST(OpenSenderIssueTest, FullRateReturnsSoonAfterPolicerEnds) {
   const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
     duration_s = 17

@@ -140,6 +140,30 @@ TEST(PathFailoverTest, LongLifetimeFollowsControlFromSlowPrimaryToStandby) {
             kPromisedRatio);
 }
 
+// The faults of tests/e2e/test_real_interfaces.py, which counts reconnects only with --real-time.
+TEST(PathFailoverTest, ModemFaultsCauseNoReconnect) {
+  for (const std::string_view events :
+       {R"(event = [{at_s = 1, until_s = 2, path = "a", state = "down"},
+                    {at_s = 2, path = "a", action = "rebind"},
+                    {at_s = 4, path = "b", state = "down"}])",
+        R"(event = [{at_s = 1, path = "a", rate_mbps = 0}])",
+        R"(event = [{at_s = 0, path = "b", state = "down"},
+                    {at_s = 2, path = "a", action = "rebind"},
+                    {at_s = 4, path = "a", action = "rebind"}])"}) {
+    const Report report = simulate_parts({R"(
+      duration_s = 10
+      warmup_s = 6
+      robots = 10
+      traffic = [{rate_pps = 200}, {rate_pps = 20, direction = "down"}]
+      path = [{name = "a", delay_ms = [1, 20], rate_mbps = 10}, {name = "b", delay_ms = [1, 20]}])",
+                                          events});
+    EXPECT_EQ(report.get_on_time_ratio(), 1) << events;
+    for (const auto& [reason, count] : report.get_value("/resets/robot").items()) {
+      EXPECT_EQ(count, 0) << reason << events;
+    }
+  }
+}
+
 // The network and the frame rate of tests/e2e/test_video.py, which needs a longer lifetime.
 TEST(PathFailoverTest, PathDeathDamagesOnlyFramesInFlightAtDefaultLifetime) {
   constexpr int kFrameCount = 300;

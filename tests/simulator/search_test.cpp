@@ -159,23 +159,33 @@ TEST(SearchSeedTest, JitterSoonAfterStartOfTrafficIsNoOverload) {
 }
 
 TEST(SearchSeedTest, RefusalsEndAfterEpisodeOfJitterOrCrossTraffic) {
-  const std::string failures = simulate_generated_scenario(3'400'139, false).failure +
-                               simulate_generated_scenario(96'000'435, false).failure;
+  std::string failures;
+  for (const std::uint64_t seed : {3'400'139, 96'000'435}) {
+    const std::string failure = simulate_generated_scenario(seed, false).failure;
+    ASSERT_THAT(failure, testing::MatchesRegex("(no recovery.*|under 99% on time.*)?"));
+    failures += failure;
+  }
   expect_known_issue("Refusals outlast a dip of a shared hop", failures.empty(), failures);
 }
 
 TEST(SearchSeedTest, FullRateReturnsAfterCrossTrafficFilledSharedHop) {
-  auto scenario =
-      scenario::parse_scenario(generate_scenario(96'000'435).text, "generated.toml").value();
+  const GeneratedScenario generated = generate_scenario(96'000'435);
+  auto scenario = scenario::parse_scenario(generated.text, "generated.toml").value();
   DeliveryCounts counts;
+  int unrecovered_count = 0;
   for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
-    const auto timeline = simulate_scenario(scenario, {.thread_count = 1}).value().at("timeline");
+    const auto report =
+        simulate_scenario(scenario, {.policy = generated.policy, .thread_count = 1}).value();
+    EXPECT_TRUE(report.at("violation_examples").empty()) << report.at("violation_examples");
+    unrecovered_count += check_recovery(report).empty() ? 0 : 1;
+    const auto& timeline = report.at("timeline");
     // The last second has 10 intervals.
     std::for_each(timeline.end() - 10, timeline.end(), [&](const auto& interval) {
       counts += {interval.at("offered"), interval.at("delivered")};
     });
   }
   EXPECT_GT(counts.delivered, 0.99 * counts.offered);
+  EXPECT_LE(unrecovered_count, 7);  // About one seed in 10 has the known issue.
 }
 
 TEST(SearchSeedTest, SeveralPolicersKeepCapacityAndGuarantee) {
