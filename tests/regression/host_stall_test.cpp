@@ -67,6 +67,19 @@ TEST(MeteredBackupLimitTest, MixedLifetimesKeepThePromise) {
   EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), 0.994);
 }
 
+TEST(MeteredBackupLimitTest, HighPriorityDoesNotWaitBehindHeldFrameOfItsChannel) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4.1
+    robots = 80
+    group = [{driven = true}]
+    traffic = [{priority = "high", rate_pps = 50, size_bytes = 200, channel = 1},
+               {priority = "low", rate_pps = 200, burst = 7, channel = 1}]
+    event = [{at_s = 2.5, spread_s = 0.5, path = "primary", state = "blackhole"}]
+    path = [{name = "primary", delay_ms = 40, rate_mbps = 20},
+            {name = "backup", delay_ms = 8, grant_interval_ms = 10, harq_percent = 10, rate_mbps = 8.7, priority = 1, metered = true}])"});
+  EXPECT_GE(report.get_number("/events/0/first_500ms_on_time_ratio"), 0.993);
+}
+
 TEST(MeteredBackupLimitTest, LongLifetimesOutlastLongStalls) {
   const Report report = simulate_parts(
       {"duration_s = 20\nrobots = 2\ndeadline_ms = 1000", kLocalPrimaryAndMeteredBackup,

@@ -96,9 +96,10 @@ void MeteredPathGuard::apply_state(TimePoint now, PathEstimates& estimates) cons
   }
 }
 
-TimePoint MeteredPathGuard::compute_hold_end(TimePoint now, const QueuedBatch& batch,
+TimePoint MeteredPathGuard::compute_hold_end(TimePoint now, ChannelQueue& channel,
                                              const SendQueue& queue,
                                              const PathEstimates& estimates) const {
+  const QueuedBatch& batch = channel.get_oldest_batch();
   if (!is_stall_possible(now) || context_.config.policy.profile == Profile::low_latency) {
     return now;
   }
@@ -122,7 +123,7 @@ TimePoint MeteredPathGuard::compute_hold_end(TimePoint now, const QueuedBatch& b
       hold_end = std::max({hold_end, send_time, notice_time_ + kMinMeteredHold});
     }
   }
-  if (batch.priority == Priority::high) {
+  if (channel.get_priority() == Priority::high) {
     hold_end = std::min(hold_end, notice_time_ + kMaxUrgentMeteredHold);
   }
   return std::min(hold_end, failure_time_);

@@ -26,8 +26,8 @@ class MeteredPathGuard {
   /// While a stall is possible, removes the backups on which the peer is silent from `estimates`,
   /// and marks the other paths as overdue.
   void apply_state(TimePoint now, PathEstimates& estimates) const;
-  /// Returns until when `batch` of `queue` waits before it may take a backup among `estimates`.
-  [[nodiscard]] TimePoint compute_hold_end(TimePoint now, const QueuedBatch& batch,
+  /// Returns until when `channel` of `queue` waits before it may take a backup among `estimates`.
+  [[nodiscard]] TimePoint compute_hold_end(TimePoint now, ChannelQueue& channel,
                                            const SendQueue& queue,
                                            const PathEstimates& estimates) const;
 
