@@ -146,6 +146,7 @@
     <elf-symbol name='value_of_MPDGRAM_REFUSAL_WOULD_BLOCK' size='128' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_REFUSED' size='130' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_REJECTION_DRAINING' size='130' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_REJECTION_DUPLICATE_KEY' size='132' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_REJECTION_FULL' size='129' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_REJECTION_UNAUTHORIZED' size='128' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_REJECTION_UNSUPPORTED_VERSION' size='131' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -320,6 +321,9 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='832'>
         <var-decl name='has_conflicting_gateway_list' type-id='c894953d' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='840'>
+        <var-decl name='has_duplicate_peer' type-id='c894953d' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_datagram' size-in-bits='576' is-struct='yes' visibility='default' id='61b2c78b'>
@@ -772,7 +776,7 @@
         <var-decl name='refusal_reason' type-id='eede418c' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_statistics' size-in-bits='960' is-struct='yes' visibility='default' id='bd9c7cdb'>
+    <class-decl name='mpdgram_statistics' size-in-bits='1024' is-struct='yes' visibility='default' id='bd9c7cdb'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='datagrams' type-id='ba247418' visibility='default'/>
       </data-member>
@@ -817,6 +821,9 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='896'>
         <var-decl name='throttled_connections' type-id='9c313c2d' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='960'>
+        <var-decl name='clock_steps' type-id='9c313c2d' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_subflow' size-in-bits='32' is-struct='yes' visibility='default' id='05a5d20e'>
@@ -1164,6 +1171,7 @@
     <var-decl name='value_of_MPDGRAM_REFUSAL_WOULD_BLOCK' type-id='e3204322' mangled-name='value_of_MPDGRAM_REFUSAL_WOULD_BLOCK' visibility='default' elf-symbol-id='value_of_MPDGRAM_REFUSAL_WOULD_BLOCK'/>
     <var-decl name='value_of_MPDGRAM_REFUSED' type-id='7587eef5' mangled-name='value_of_MPDGRAM_REFUSED' visibility='default' elf-symbol-id='value_of_MPDGRAM_REFUSED'/>
     <var-decl name='value_of_MPDGRAM_REJECTION_DRAINING' type-id='7587eef5' mangled-name='value_of_MPDGRAM_REJECTION_DRAINING' visibility='default' elf-symbol-id='value_of_MPDGRAM_REJECTION_DRAINING'/>
+    <var-decl name='value_of_MPDGRAM_REJECTION_DUPLICATE_KEY' type-id='b1823d3b' mangled-name='value_of_MPDGRAM_REJECTION_DUPLICATE_KEY' visibility='default' elf-symbol-id='value_of_MPDGRAM_REJECTION_DUPLICATE_KEY'/>
     <var-decl name='value_of_MPDGRAM_REJECTION_FULL' type-id='1f1e62ff' mangled-name='value_of_MPDGRAM_REJECTION_FULL' visibility='default' elf-symbol-id='value_of_MPDGRAM_REJECTION_FULL'/>
     <var-decl name='value_of_MPDGRAM_REJECTION_UNAUTHORIZED' type-id='e3204322' mangled-name='value_of_MPDGRAM_REJECTION_UNAUTHORIZED' visibility='default' elf-symbol-id='value_of_MPDGRAM_REJECTION_UNAUTHORIZED'/>
     <var-decl name='value_of_MPDGRAM_REJECTION_UNSUPPORTED_VERSION' type-id='718a2740' mangled-name='value_of_MPDGRAM_REJECTION_UNSUPPORTED_VERSION' visibility='default' elf-symbol-id='value_of_MPDGRAM_REJECTION_UNSUPPORTED_VERSION'/>
