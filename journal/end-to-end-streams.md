@@ -71,7 +71,7 @@ No run had a reordering, a duplicate, a late delivery or an unreported gap. The 
 | The same upwards; operator 4 Mbit/s, robot 30 | 71 | 71 | | |
 
 In the last two rows, about 5,400 to 5,900 short datagrams expire behind the messages in both versions, with or without moves.
-**The last row is a bug of main too, and is not in the known issues:** nearly every move loses a message.
+**The last row is a bug of main too, and is in the known issues:** nearly every move loses a message.
 
 ### The rest
 

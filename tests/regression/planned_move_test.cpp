@@ -563,6 +563,25 @@ traffic = [{peer = "operator", rate_pps = 80, burst = 2, size_bytes = 800},
                      fmt::format("{} datagrams were lost", lost_count));
 }
 
+TEST(OpenRelayIssueTest, MoveKeepsMessageBesideShortDatagramsOfItsChannel) {
+  const auto scenario = scenario::parse_scenario(R"(duration_s = 9
+warmup_s = 3
+robots = 10
+gateways = 2
+path = [{name = "a", delay_ms = 20, rate_mbps = 30}]
+operator = [{name = "driver", robots = [0, 10], delay_ms = 15, rate_mbps = 4}]
+traffic = [{direction = "down", peer = "operator", priority = "high", rate_pps = 50, size_bytes = 100},
+           {peer = "operator", channel = 9, rate_pps = 2, size_bytes = 100000, lifetime_ms = 1500},
+           {peer = "operator", channel = 9, rate_pps = 20, size_bytes = 100}]
+event = [{at_s = 3, until_s = 5.9, gateway = 0, action = "drain"}, {at_s = 6, gateway = 1, action = "drain"}])",
+                                                 "move.toml");
+  const auto report = simulate_scenario(scenario.value(), {.thread_count = 1}).value();
+  const auto loss_count = report.at("violations").at("planned_move_loss").get<std::uint64_t>();
+  ASSERT_EQ(checker::count_violations(report), loss_count) << checker::format_summary(report);
+  expect_known_issue("A planned move loses a message of a channel with mixed lifetimes",
+                     loss_count == 0, fmt::format("{} lost", loss_count));
+}
+
 TEST(PlannedMoveTest, MessageDoesNotFloodPathThatOldConnectionNeverUsed) {
   const Report report = simulate_text(R"(duration_s = 9
 warmup_s = 3
