@@ -23,13 +23,6 @@ constexpr double kDiscardCost = 0.25;
 /// What a real worker spends on a key exchange (journal/handshake-admission.md).
 constexpr Duration kHandshakeDuration = std::chrono::microseconds{220};
 
-/// Returns true if a gateway has done a key exchange to send `bytes`.
-bool is_handshake_answer(std::span<const std::byte> bytes) {
-  const std::optional<wire::PacketView> view = wire::parse_packet(bytes);
-  return view && !wire::has_datagram(view->header.type) &&
-         (handshake::decode_response(*view) || handshake::decode_rejection(*view));
-}
-
 }  // namespace
 
 void SimulatedDriver::process() {
@@ -145,6 +138,19 @@ void SimulatedDriver::charge_processor(double cost) {
   counters_.cpu_time += duration;
 }
 
+bool SimulatedDriver::record_key_exchange(std::span<const std::byte> bytes) {
+  const std::optional<wire::PacketView> view = wire::parse_packet(bytes);
+  if (!view || wire::has_datagram(view->header.type)) {
+    return false;
+  }
+  if (handshake::decode_response(*view)) {  // A gateway repeats a Response from its state.
+    return answered_requests_.insert(view->header.connection_id).second;
+  }
+  // The reply to a probe has the same option without fields, which decodes as `unauthorized`.
+  const auto rejection = handshake::decode_rejection(*view);
+  return rejection && rejection->code != handshake::RejectionCode::unauthorized;
+}
+
 void SimulatedDriver::send_packet(const Transmit& transmit) {
   const std::optional<emulation::Flow> flow =
       process_.role == history::ProcessRole::robot
@@ -153,7 +159,7 @@ void SimulatedDriver::send_packet(const Transmit& transmit) {
   if (flow) {
     charge_processor(1);
     const auto bytes = std::span{shard_.packet_buffer}.first(transmit.size);
-    if (conditions_.capacity_pps != emulation::kUnlimitedRate && is_handshake_answer(bytes)) {
+    if (conditions_.capacity_pps != emulation::kUnlimitedRate && record_key_exchange(bytes)) {
       charge_processor(to_seconds(kHandshakeDuration) * conditions_.capacity_pps);
     }
     shard_.wire_tap.observe_packet(flow->robot, process_.role, bytes);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <set>
 #include <vector>
 
 #include "base/ring_queue.h"
@@ -72,6 +73,8 @@ class SimulatedDriver final : public driver::Driver {
   void count_drop();
   /// `cost` is in units of one packet.
   void charge_processor(double cost);
+  /// Returns true if a gateway has needed a key exchange to send `bytes`.
+  [[nodiscard]] bool record_key_exchange(std::span<const std::byte> bytes);
   void send_packet(const Transmit& transmit);
 
   history::ProcessId process_;
@@ -89,6 +92,7 @@ class SimulatedDriver final : public driver::Driver {
   history::TrueTime queue_report_time_ = robot_ != nullptr ? shard_.now : history::kEndOfTime;
   history::TrueTime last_drop_time_ = history::TrueTime::min();
   endpoint::HostCounters counters_;
+  std::set<ConnectionId> answered_requests_;
 };
 
 }  // namespace mpdgram::simulator

@@ -70,6 +70,18 @@ TEST(ZoneTest, ReportHasTheGapThatNeverEnds) {
   EXPECT_NEAR(report.get_number("/takeovers/uplink/longest_gap_ms/max"), 2000, 100);
 }
 
+TEST(ZoneTest, RepeatedResponsesAndProbesCostNoKeyExchange) {
+  const Report report = simulate_parts({R"(
+    duration_s = 4
+    robots = 150
+    gateways = 2
+    gateway_capacity_pps = 80000
+    path = [{name = "a", delay_ms = 12}, {name = "b", delay_ms = 22}]
+    traffic = [{rate_pps = 40, size_bytes = 200, burst = 4}]
+    event = [{at_s = 2.5, gateway = 0, loss_percent = 100}])"});
+  EXPECT_GE(report.get_number("/events/0/next_500ms_on_time_ratio"), kPromisedRatio);
+}
+
 TEST(ZoneTest, HandshakesTakeTheProcessorOfALimitedGateway) {
   // Without their cost, the 100 handshakes would delay no datagram by over 0.02 ms.
   const Report report = simulate_parts({R"(

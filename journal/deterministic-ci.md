@@ -1,0 +1,33 @@
+# Tests that failed by chance
+
+## The problem
+
+CI refused three of six submissions, each for another test. A run had about 3,200 executions in real time, in three builds at once.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Repeat a failed test, or skip it on a slow host | Rejected: it hides product faults, and five of the causes below were such |
+| Move every claim to virtual time | Done for the UDP channels, the metered backup and reconnects after modem faults. Netlink, NAT and GStreamer have no virtual form |
+| Measure stalls, and fail a run without a valid window | Rejected: that is again a failure by chance |
+| **Safety and progress in every build; limits once, in the release build, with measured stalls allowed for** | Chosen: the `real_time` fixture, in 60 of 840 Python tests |
+
+The cost is that a limit is not checked under sanitizers, and that a measured stall waives a limit which has no count to adjust. The three builds'
+process tests now run one after another, with twice the workers.
+
+## Causes
+
+Freezing all processes for 1.2 s at random times, every 2 to 4 s, made 1 to 7 tests fail per run at first.
+
+| Test | Cause |
+| --- | --- |
+| Metered backup | Product: [one overdue acknowledgement moved data](metered-backup.md) |
+| A live frame ahead of the clock | Product: behind a pad offset, no keyframe request was ever answered, so one loss froze the picture |
+| A slow abort in `AsyncDriver` | Product: two threads freed one endpoint, the second with a null pointer. I first blamed the garbage collector |
+| A new IPv6 address | Product: one stall used up the address's trial before its first packet |
+| The promise check's `log_is_complete` | Product: [the proof of reads](promise-check-determinism.md), which receipts have replaced |
+| Lossless moves, video continuity, no reconnect, ratios of short runs | Limits that a stall legitimately breaks. They are real-time checks now |
+| The operator tests; the benchmarks' accounting | A lease of 2 s and runs of 1 s, which a stall can cover. They are 8 and 10 s now |
+
+Several deterministic tests also passed only on their one seed, and failed when a packet's size changed. They now run several seeds, or are expected failures.
