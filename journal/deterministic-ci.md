@@ -29,5 +29,6 @@ Freezing all processes for 1.2 s at random times, every 2 to 4 s, made 1 to 7 te
 | The promise check's `log_is_complete` | Product: [the proof of reads](promise-check-determinism.md), which receipts have replaced |
 | Lossless moves, video continuity, no reconnect, ratios of short runs | Limits that a stall legitimately breaks. They are real-time checks now |
 | The operator tests; the benchmarks' accounting | A lease of 2 s and runs of 1 s, which a stall can cover. They are 8 and 10 s now |
+| A failing disk | The status reported the file of epochs as the log's error, so the test repaired the disk before a commit had failed. It now waits for that commit |
 
 Several deterministic tests also passed only on their one seed, and failed when a packet's size changed. They now run several seeds, or are expected failures.

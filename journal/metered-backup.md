@@ -44,7 +44,7 @@ With the chosen rule, stalls of the robot give 0.3% instead of 3.3%, and mixed f
   have the kernel's arrival time, which precedes the end of the stall. The mark now ends with any newly read packet.
 - **Sending no measurement train on the backup during the wait** saved under 0.1% of the bytes. A model that tested the rule found the cost: beside frames with
   a lifetime of 1 s, 98.8 to 99.0% was on time after a death, against 99.7%. Such a frame waits for the link's rate, and blocks the short lifetimes. Not holding those
-  frames changed nothing. With the trains it is 99.5%, and the chosen row above changes by at most 0.1 points.
+  frames changed nothing. With the trains it is 99.5%, and the chosen row above changes by at most 0.2 points.
 - **Limiting the wait by the batch's own priority** held `high` datagrams behind a frame of their channel: 98.6% after a death, against 99.7%. The channel's
   priority now counts, so that mix puts 7.5% on the backup under stalls (9.0% without the rule).
 - **Waiting for the backup's answer before any use,** as a plain rule, needs a round trip that a 150 ms lifetime does not have.

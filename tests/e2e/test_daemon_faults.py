@@ -60,7 +60,9 @@ def test_failing_disk_is_reported_and_does_not_stop_delivery(link):
         return "PROBLEM: disk: cannot write the log" in link.gateway.run_status()
 
     limit_file_size(0)
-    wait_until(is_failure_reported, "the status reports the disk")
+    # The status can report the file of epochs first, before any commit of the log has failed.
+    wait_until(lambda: is_failure_reported() and link.gateway.get_status()["log"]["failed_commits"],
+               "the status reports the log")
     link.send_downlink(link.send_uplink(b"still delivered"), b"still delivered")
 
     limit_file_size(resource.RLIM_INFINITY)
