@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kOverloadTimerMargin = 40ms;
 /// Covers a late timer, and the jitter and the backlog of the second leg.
 constexpr Duration kRelayMargin = 20ms;
+/// A shorter wait would drop the datagrams of a slower path that works.
+constexpr Duration kMinRelayWait = 25ms;
 
 /// Like expand_number, but never before 0, where the sequence starts.
 template <unsigned Bits>
@@ -50,12 +52,11 @@ void Receiver::handle_datagram(TimePoint now, const path::IncomingPacket& packet
 
 TimePoint Receiver::compute_wait_end(TimePoint now, TimePoint deadline) const {
   const Duration timer_margin = is_overloaded_ ? kOverloadTimerMargin : 0s;
-  const Duration slack = deadline - now - relay_delay_;
+  const TimePoint relay_end = deadline - relay_delay_ - kRelayMargin;
   // A datagram that can hardly cross the second leg must not discard its predecessors.
-  if (relay_delay_ == 0s || slack < kRelayMargin) {
-    return deadline - timer_margin;
-  }
-  return deadline - relay_delay_ - std::max(timer_margin, std::min(kRelayMargin, slack / 2));
+  return relay_delay_ == 0s || relay_end < now + kMinRelayWait
+             ? deadline - timer_margin
+             : std::min(relay_end, deadline - relay_delay_ - timer_margin);
 }
 
 std::optional<DropReason> Receiver::store_payload(TimePoint now, SequenceNumber sequence,
