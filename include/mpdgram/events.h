@@ -135,8 +135,58 @@ struct ReadChannels {
   friend bool operator==(const ReadChannels&, const ReadChannels&) = default;
 };
 
-using EventDetail = std::variant<Connected, Reset, Rejected, Reachability, Gap, OutcomeReport,
-                                 Writable, PathTable, LeaseChange, LossHint, ReadChannels>;
+/// Whether a path carries this end's datagrams, and if not, why. On a gateway, `lossy` and `slow`
+/// also apply if the robot reports them of the uplink.
+enum class PathStatus : std::uint8_t {
+  active,
+  link_down,     ///< The interface is absent or down, or has no address.
+  no_route,      ///< The interface has no route to the gateway.
+  joining,       ///< The subflow's handshake or address validation is not complete.
+  disabled,      ///< The path has priority 0.
+  standby,       ///< A path with a higher priority or a lower delay is preferred.
+  suspect,       ///< Feedback is overdue.
+  failed,        ///< Nothing was acknowledged for several round trips.
+  lossy,         ///< The path loses more packets than another one.
+  slow,          ///< The predicted delay is too close to the deadline.
+  socket_error,  ///< The path's socket cannot be opened.
+};
+inline constexpr std::size_t kPathStatusCount = 11;
+
+enum class AccessState : std::uint8_t {
+  none,
+  pending,  ///< Requested or interrupted. The daemon is looking for the robot, or waits for it.
+  active,
+};
+
+/// For a Client of an operator daemon: that daemon's lease or observation of the robot has changed.
+struct AccessChange {
+  AccessState lease = AccessState::none;
+  AccessState observation = AccessState::none;
+  /// Why one of the two has ended or cannot start. Empty if the change was requested.
+  std::string error;
+  friend bool operator==(const AccessChange&, const AccessChange&) = default;
+};
+
+/// For a Client of an operator daemon, twice a second: the state of a driven or observed robot's
+/// links.
+struct LinkQuality {
+  struct Path {
+    std::string name;
+    PathStatus status = PathStatus::joining;
+    Duration rtt{};
+    double loss_ratio = 0;
+    friend bool operator==(const Path&, const Path&) = default;
+  };
+  std::vector<Path> paths;            ///< The robot's, as it reports them.
+  std::uint64_t bits_per_second = 0;  ///< The robot's SendRate.
+  Duration robot_rtt{};               ///< Between the robot and its gateway.
+  Duration operator_rtt{};            ///< Between that gateway and this daemon.
+  friend bool operator==(const LinkQuality&, const LinkQuality&) = default;
+};
+
+using EventDetail =
+    std::variant<Connected, Reset, Rejected, Reachability, Gap, OutcomeReport, Writable, PathTable,
+                 LeaseChange, LossHint, ReadChannels, AccessChange, LinkQuality>;
 
 /// A notification about the connection with `epoch` to `peer`.
 struct Event {
@@ -149,5 +199,6 @@ struct Event {
 [[nodiscard]] std::string_view to_string(ResetReason reason);
 [[nodiscard]] std::string_view to_string(RejectionReason reason);
 [[nodiscard]] std::string_view to_string(Outcome outcome);
+[[nodiscard]] std::string_view to_string(AccessState state);
 
 }  // namespace mpdgram

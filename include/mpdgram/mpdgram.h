@@ -1,7 +1,7 @@
 // The C API of mpdgram. A program built against this header runs with every later libmpdgram.so.2.
 //
 // One thread at a time may use an endpoint. Only opening and destroying one can block, and a
-// client's wait for its daemon, which its reply timeout limits. The application's event loop drives
+// client's wait for its daemon, which its timeouts limit. The application's event loop drives
 // it:
 //
 //     wait until mpdgram_get_descriptor is readable
@@ -141,7 +141,7 @@ mpdgram_status mpdgram_gateway_set_signed_list(mpdgram_endpoint* gateway, const 
 mpdgram_status mpdgram_gateway_set_gateway_list(mpdgram_endpoint* gateway,
                                                 const mpdgram_gateway_list* list);
 
-// Clients. Sends behave as on a robot. `peer` is MPDGRAM_DEFAULT_PEER unless the daemon is a
+// Clients. Sends behave as on a robot. `peer` may be MPDGRAM_DEFAULT_PEER unless the daemon is a
 // gateway.
 
 mpdgram_status mpdgram_client_send(mpdgram_endpoint* client, mpdgram_peer_id peer, const void* data,
@@ -162,6 +162,28 @@ mpdgram_status mpdgram_client_find_peer(const mpdgram_endpoint* client, const ch
 /// Fails while `client` is not attached to its daemon, with the cause of the latest failure.
 mpdgram_status mpdgram_client_check_attachment(const mpdgram_endpoint* client);
 mpdgram_status mpdgram_client_is_gateway_client(const mpdgram_endpoint* client, bool* result);
+
+// For the client of an operator daemon that was started without a robot. Each call waits up to 5 s
+// for the daemon, and MPDGRAM_EVENT_ACCESS_CHANGE reports the result. `robot` may be null.
+
+/// Also releases the lease of any other robot.
+mpdgram_status mpdgram_client_acquire_lease(mpdgram_endpoint* client, const char* robot_name,
+                                            mpdgram_peer_id* robot);
+/// Releases no other robot than `robot_name`, unless that is null.
+mpdgram_status mpdgram_client_release_lease(mpdgram_endpoint* client, const char* robot_name);
+mpdgram_status mpdgram_client_observe_robot(mpdgram_endpoint* client, const char* robot_name,
+                                            mpdgram_peer_id* robot);
+mpdgram_status mpdgram_client_unobserve_robot(mpdgram_endpoint* client, const char* robot_name);
+
+// For the client of a robot daemon, as on a robot. The first two wait up to 5 s for the daemon, and
+// last for `lifetime_ns`: at most 10 minutes, or 10 s with MPDGRAM_UNSET.
+
+mpdgram_status mpdgram_client_set_path_priority(mpdgram_endpoint* client, const char* path_name,
+                                                uint32_t priority, int64_t lifetime_ns);
+mpdgram_status mpdgram_client_set_path_available(mpdgram_endpoint* client, const char* path_name,
+                                                 bool is_available, int64_t lifetime_ns);
+mpdgram_status mpdgram_client_report_path_queue(mpdgram_endpoint* client, const char* path_name,
+                                                size_t queued_bytes);
 
 // mpdgram_send_rate can grow, so call these through the macros, which pass the caller's size of it.
 
@@ -196,6 +218,7 @@ const char* mpdgram_get_reset_reason_name(mpdgram_reset_reason value);
 const char* mpdgram_get_rejection_reason_name(mpdgram_rejection_reason value);
 const char* mpdgram_get_path_status_name(mpdgram_path_status value);
 const char* mpdgram_get_drop_reason_name(mpdgram_drop_reason value);
+const char* mpdgram_get_access_state_name(mpdgram_access_state value);
 
 mpdgram_status mpdgram_parse_priority(const char* name, mpdgram_priority* value);
 mpdgram_status mpdgram_parse_profile(const char* name, mpdgram_profile* value);

@@ -139,6 +139,13 @@ enum {
   MPDGRAM_DROP_BUFFER_FULL,
 };
 
+typedef uint32_t mpdgram_access_state;
+enum {
+  MPDGRAM_ACCESS_NONE,
+  MPDGRAM_ACCESS_PENDING,  ///< Requested or interrupted.
+  MPDGRAM_ACCESS_ACTIVE,
+};
+
 typedef uint32_t mpdgram_event_type;
 enum {
   MPDGRAM_EVENT_CONNECTED,      ///< A connection is established, and sending is possible.
@@ -152,6 +159,8 @@ enum {
   MPDGRAM_EVENT_LEASE_CHANGE,   ///< For a client: the holder of a robot's lease has changed.
   MPDGRAM_EVENT_LOSS_HINT,      ///< Sent datagrams were probably lost or late. Not an outcome.
   MPDGRAM_EVENT_READ_CHANNELS,  ///< For a robot: the channels that anyone reads at the far end.
+  MPDGRAM_EVENT_ACCESS_CHANGE,  ///< For an operator's client: its lease or observation of a robot.
+  MPDGRAM_EVENT_LINK_QUALITY,   ///< For an operator's client: the state of a robot's links.
 };
 
 /// Initially the index into `gateways` or `robots`. Later peers get the following values.
@@ -280,7 +289,7 @@ typedef struct mpdgram_client_config {
   const char* socket_path;  ///< The daemon's client socket, or its directory.
   const uint8_t* channels;  ///< The channels to receive.
   size_t channel_count;
-  const char* const* robots;  ///< For a gateway daemon, the only robots to see. None: all.
+  const char* const* robots;  ///< The only robots to see, of a daemon with many. None: all.
   size_t robot_count;
   int64_t reply_timeout_ns;   ///< How long a send or a rate query waits for the daemon's reply.
   bool allows_absent_daemon;  ///< Opening succeeds without a daemon, and the client attaches later.
@@ -356,6 +365,21 @@ typedef struct mpdgram_path_table {
   size_t gateway_address_count;
 } mpdgram_path_table;
 
+typedef struct mpdgram_path_quality {
+  const char* name;
+  mpdgram_path_status status;
+  int64_t rtt_ns;
+  double loss_ratio;
+} mpdgram_path_quality;
+
+typedef struct mpdgram_link_quality {
+  const mpdgram_path_quality* const* paths;  ///< The robot's, as it reports them.
+  size_t path_count;
+  uint64_t bits_per_second;  ///< The robot's send rate.
+  int64_t robot_rtt_ns;      ///< Between the robot and its gateway.
+  int64_t operator_rtt_ns;   ///< Between that gateway and the operator's daemon.
+} mpdgram_link_quality;
+
 /// A notification about the connection with `epoch` to `peer`. Each comment names the types of
 /// event that set the member. Ignore an event of an unknown type.
 typedef struct mpdgram_event {
@@ -382,9 +406,17 @@ typedef struct mpdgram_event {
   const uint8_t* channels;
   /// OUTCOME if unknown. A daemon has sent the datagrams in time to a plain UDP socket.
   bool is_forwarded;
+  mpdgram_access_state lease;        ///< ACCESS_CHANGE.
+  mpdgram_access_state observation;  ///< ACCESS_CHANGE.
+  /// ACCESS_CHANGE: why one of the two has ended or cannot start. Valid as long as `path_table`.
+  const char* error;
+  const mpdgram_link_quality* link_quality;  ///< LINK_QUALITY. Valid as long as `path_table`.
 } mpdgram_event;
-#define MPDGRAM_EVENT_INIT \
-  { sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL, NULL, 0, false, NULL, false }
+#define MPDGRAM_EVENT_INIT                                                                         \
+  {                                                                                                \
+    sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL, NULL, 0, false, NULL, false, \
+        0, 0, NULL, NULL                                                                           \
+  }
 
 // Statistics, which the library allocates. mpdgram/statistics.h describes the members.
 

@@ -13,23 +13,6 @@
 
 namespace mpdgram {
 
-/// Whether a path carries this end's datagrams, and if not, why. On a gateway, `lossy` and `slow`
-/// also apply if the robot reports them of the uplink.
-enum class PathStatus : std::uint8_t {
-  active,
-  link_down,     ///< The interface is absent or down, or has no address.
-  no_route,      ///< The interface has no route to the gateway.
-  joining,       ///< The subflow's handshake or address validation is not complete.
-  disabled,      ///< The path has priority 0.
-  standby,       ///< A path with a higher priority or a lower delay is preferred.
-  suspect,       ///< Feedback is overdue.
-  failed,        ///< Nothing was acknowledged for several round trips.
-  lossy,         ///< The path loses more packets than another one.
-  slow,          ///< The predicted delay is too close to the deadline.
-  socket_error,  ///< The path's socket cannot be opened.
-};
-inline constexpr std::size_t kPathStatusCount = 11;
-
 /// Why a received packet, or the datagram in it, was discarded.
 enum class DropReason : std::uint8_t {
   malformed,

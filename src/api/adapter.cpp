@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "api/close_tracker.h"
+#include "base/error.h"
 #include "core/crypto/aead.h"
 #include "core/membership/gateway_list_text.h"
 #include "runtime/io/process_owner.h"
@@ -203,6 +204,21 @@ class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCor
   }
   Result<void> set_path_available(std::string_view path_name, bool is_available) override {
     return flush_after(paths_.set_available(get_time(), path_name, is_available));
+  }
+  Result<void> hint_path(std::string_view path_name, std::optional<unsigned> priority,
+                         std::optional<bool> is_available, Duration lifetime) override {
+    const TimePoint now = get_time();
+    const auto result = check_all(
+        priority ? paths_.set_priority(now, path_name, *priority, now + lifetime) : Result<void>{},
+        is_available ? paths_.set_available(now, path_name, *is_available, now + lifetime)
+                     : Result<void>{});
+    paths_.expire_settings(now);
+    return flush_after(result);
+  }
+  void expire_path_hints() override {
+    if (paths_.expire_settings(get_time())) {
+      flush();
+    }
   }
   Result<void> report_path_queue(std::string_view path_name, std::size_t queued_bytes) override {
     return paths_.report_queue(get_time(), path_name, queued_bytes);

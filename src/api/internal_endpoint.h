@@ -75,6 +75,13 @@ class InternalRobot : public InternalEndpoint<Robot> {
   virtual void inherit_paths(const InternalRobot& previous) = 0;
   /// Returns true if an accepted datagram has been neither transmitted nor refused.
   [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
+  /// Like set_path_priority and set_path_available, until expire_path_hints is called after
+  /// `lifetime`.
+  [[nodiscard]] virtual Result<void> hint_path(std::string_view path_name,
+                                               std::optional<unsigned> priority,
+                                               std::optional<bool> is_available,
+                                               Duration lifetime) = 0;
+  virtual void expire_path_hints() = 0;
   /// Like close, but resets the connections at once.
   virtual void abort() = 0;
 };

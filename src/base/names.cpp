@@ -28,6 +28,7 @@ constexpr Names<kResetReasonCount> kResetReasonNames{
     "superseded", "drained",        "revoked", "protocol_error", "daemon_lost"};
 constexpr Names<5> kRejectionReasonNames{"unauthorized", "full", "draining", "unsupported_version",
                                          "duplicate_key"};
+constexpr Names<3> kAccessStateNames{"none", "pending", "active"};
 constexpr Names<3> kOutcomeNames{"delivered", "refused", "unknown"};
 constexpr Names<3> kProfileNames{"resilient", "low-latency", "economy"};
 constexpr Names<3> kSchedulerKindNames{"deadline", "lowest-rtt", "round-robin"};
@@ -76,6 +77,7 @@ std::string_view to_string(ResetReason reason) { return get_name(kResetReasonNam
 std::string_view to_string(RejectionReason reason) {
   return get_name(kRejectionReasonNames, reason);
 }
+std::string_view to_string(AccessState state) { return get_name(kAccessStateNames, state); }
 std::string_view to_string(Outcome outcome) { return get_name(kOutcomeNames, outcome); }
 std::string_view to_string(Profile profile) { return get_name(kProfileNames, profile); }
 std::string_view to_string(SchedulerKind kind) { return get_name(kSchedulerKindNames, kind); }

@@ -36,7 +36,8 @@ std::string format_parse_error(const CLI::App* app, const CLI::Error& error) {
 
 /// Ends the parsing of `app` with an error if its subcommand would abort in OpenSSL.
 void check_cryptography(const CLI::App& app) {
-  const std::set<std::string> exempt_names{"status", "reconcile", "events", "report", "exec"};
+  const std::set<std::string> exempt_names{"status", "reconcile", "events",  "report",
+                                           "exec",   "lease",     "observe", "path"};
   if (exempt_names.contains(app.get_subcommands().front()->get_name())) {
     return;
   }
@@ -58,6 +59,9 @@ int run_command(std::span<char*> arguments) {
   add_gateway_command(app, exit_status);
   add_robot_command(app, exit_status);
   add_operator_command(app, exit_status);
+  add_lease_command(app, exit_status);
+  add_observe_command(app, exit_status);
+  add_path_command(app, exit_status);
   add_exec_command(app, split_program_arguments(arguments), exit_status);
   add_emulator_command(app, exit_status);
   add_report_command(app, exit_status);

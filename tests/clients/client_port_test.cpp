@@ -65,6 +65,94 @@ TEST_F(ClientPortTest, InitialGapStartsAtFirstSequenceNumberOfThisDaemon) {
   EXPECT_EQ(state.poll_event().value().detail, (EventDetail{Gap{500, 3}}));
 }
 
+/// An operator daemon that was started without a robot, and one of its clients.
+class ChosenRobotsTest : public ClientPortTest, public DaemonControl {
+ public:
+  SendResult send_batch(PeerId peer, Batch /*batch*/, const SendOptions& /*options*/) override {
+    destinations.push_back(peer);
+    return SendId{};
+  }
+  Result<void> change_access(ipc::AccessAction action, std::string_view /*robot_name*/) override {
+    actions.push_back(action);
+    return {};
+  }
+
+ protected:
+  void SetUp() override {
+    const auto resolve_peer = [](PeerId peer) { return Peer{peer == kFirst ? "r1" : "r2"}; };
+    ASSERT_TRUE(add_client_port(ports, mailbox, ipc::PeerKind::chosen_robots, resolve_peer, this));
+    post_link(std::move(ends.second));
+    exchange_messages();
+  }
+  void exchange_messages() {
+    ports.handle_readable(0);
+    ports.flush();
+    link.exchange_messages();
+  }
+  void report_lease(PeerId peer, AccessState lease) {
+    ports.handle_event({peer, 0, AccessChange{lease}}, "");
+    exchange_messages();
+  }
+  void send_to_default_peer() {
+    const Payload payload;
+    EXPECT_FALSE(link.send_batch(kDefaultPeer, SendId{destinations.size()}, {&payload, 1}, {}));
+    exchange_messages();
+  }
+  std::vector<EventDetail> poll_events() {
+    std::vector<EventDetail> details;
+    while (auto event = state.poll_event()) {
+      details.push_back(std::move(event->detail));
+    }
+    return details;
+  }
+
+  static constexpr PeerId kFirst{4};
+  static constexpr PeerId kSecond{7};
+  std::pair<ipc::LinkDescriptors, ipc::LinkDescriptors> ends = ipc::create_link().value();
+  api::ClientState state;
+  api::WorkerLink link{std::move(ends.first.socket),
+                       ipc::ClaimTable::map_memory(ends.first.claim_memory).value(),
+                       {.reply_timeout = Duration::zero()},
+                       ipc::PeerKind::chosen_robots,
+                       state};
+  std::vector<PeerId> destinations;
+  std::vector<ipc::AccessAction> actions;
+};
+
+TEST_F(ChosenRobotsTest, DefaultPeerChangesOnlyWhenApplicationPollsActiveLease) {
+  report_lease(kFirst, AccessState::pending);
+  poll_events();
+  EXPECT_FALSE(link.rank_route(kDefaultPeer));
+  report_lease(kFirst, AccessState::active);
+  poll_events();
+  send_to_default_peer();
+  report_lease(kFirst, AccessState::none);
+  report_lease(kSecond, AccessState::active);
+  send_to_default_peer();
+  poll_events();
+  send_to_default_peer();
+  EXPECT_THAT(destinations, testing::ElementsAre(kFirst, kFirst, kSecond));
+}
+
+TEST_F(ChosenRobotsTest, LateRequestEndsAccessButStartsNone) {
+  using enum ipc::AccessAction;
+  for (const ipc::AccessAction action : {acquire_lease, release_lease, observe, unobserve}) {
+    EXPECT_FALSE(link.request_control(ipc::AccessRequest{action, "r1", TimePoint{}}, std::nullopt));
+  }
+  exchange_messages();
+  EXPECT_THAT(actions, testing::ElementsAre(release_lease, unobserve));
+}
+
+TEST_F(ChosenRobotsTest, DetachmentEndsAccess) {
+  report_lease(kFirst, AccessState::active);
+  report_lease(kSecond, AccessState::none);
+  poll_events();
+  link.abandon_sends();
+  EXPECT_THAT(
+      poll_events(),
+      testing::ElementsAre(EventDetail{AccessChange{.error = "the client has left its daemon"}}));
+}
+
 TEST(PeerSummaryTest, KeepsTheNewConnectionAndTheLeaseThroughAMove) {
   PeerSummary summary;
   for (const Event& event : std::vector<Event>{{{}, 1, Connected{}},

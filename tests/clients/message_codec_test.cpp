@@ -30,7 +30,10 @@ TEST(MessageCodecTest, PreservesEvents) {
       OutcomeReport{1, 2, Outcome::refused, 3, RefusalReason::too_large},
       PathTable{{{1, 2, 3}, {4, 5, 6}}, {{7, address}}},
       LossHint{4, 5, 6},
-      LeaseChange{"alice"}};
+      LeaseChange{"alice"},
+      Rejected{RejectionReason::duplicate_key},
+      AccessChange{AccessState::pending, AccessState::active, "held by bob"},
+      LinkQuality{{{"lte", PathStatus::lossy, Duration{40}, 0.25}}, 1, Duration{2}, Duration{3}}};
   for (const EventDetail& detail : details) {
     const Event event{PeerId{9}, 10, detail};
     const auto decoded = decode_message<DaemonMessage>(encode_to_vector<DaemonMessage>(event));

@@ -40,6 +40,22 @@ class ScriptedClient final : public Client {
   SendRate request_rate_share(PeerId /*peer*/, std::uint64_t max_rate) override {
     return {std::min(rate, max_rate), false};
   }
+  Result<PeerId> acquire_lease(std::string_view /*robot_name*/) override { return {}; }
+  Result<void> release_lease(std::string_view /*robot_name*/) override { return {}; }
+  Result<PeerId> observe_robot(std::string_view /*robot_name*/) override { return {}; }
+  Result<void> unobserve_robot(std::string_view /*robot_name*/) override { return {}; }
+  Result<void> set_path_priority(std::string_view /*path_name*/, unsigned /*priority*/,
+                                 Duration /*lifetime*/) override {
+    return {};
+  }
+  Result<void> set_path_available(std::string_view /*path_name*/, bool /*is_available*/,
+                                  Duration /*lifetime*/) override {
+    return {};
+  }
+  Result<void> report_path_queue(std::string_view /*path_name*/,
+                                 std::size_t /*queued_bytes*/) override {
+    return {};
+  }
   [[nodiscard]] TimePoint get_time() const override { return now_; }
   [[nodiscard]] Statistics get_statistics() const override { return {.connections = {{}}}; }
 

@@ -37,6 +37,9 @@ const char* mpdgram_get_congestion_name(mpdgram_congestion_kind value) {
 const char* mpdgram_get_reorder_name(mpdgram_reorder_kind value) {
   return get_name<ReorderKind>(value);
 }
+const char* mpdgram_get_access_state_name(mpdgram_access_state value) {
+  return get_name<AccessState>(value);
+}
 const char* mpdgram_get_outcome_name(mpdgram_outcome value) { return get_name<Outcome>(value); }
 const char* mpdgram_get_refusal_reason_name(mpdgram_refusal_reason value) {
   return get_name<RefusalReason>(value);

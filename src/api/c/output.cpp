@@ -46,6 +46,22 @@ const mpdgram_path_table* convert_path_table(Arena& arena, const PathTable& tabl
   return store_struct(arena, output);
 }
 
+const mpdgram_link_quality* convert_link_quality(Arena& arena, const LinkQuality& quality) {
+  const auto convert_path = [&](const LinkQuality::Path& path) {
+    return store_struct(arena, mpdgram_path_quality{store_string(arena, path.name),
+                                                    static_cast<mpdgram_path_status>(path.status),
+                                                    path.rtt.count(), path.loss_ratio});
+  };
+  const mpdgram_link_quality output{
+      .paths = store_array(arena, quality.paths, convert_path),
+      .path_count = quality.paths.size(),
+      .bits_per_second = quality.bits_per_second,
+      .robot_rtt_ns = quality.robot_rtt.count(),
+      .operator_rtt_ns = quality.operator_rtt.count(),
+  };
+  return store_struct(arena, output);
+}
+
 /// A visitor of EventDetail that sets the type of `output` and the members of that type.
 struct EventDetailWriter {
   Arena& arena;
@@ -96,6 +112,16 @@ struct EventDetailWriter {
     output.type = MPDGRAM_EVENT_READ_CHANNELS;
     output.count = report.channels.size();
     output.channels = store_array(arena, report.channels);
+  }
+  void operator()(const AccessChange& change) const {
+    output.type = MPDGRAM_EVENT_ACCESS_CHANGE;
+    output.lease = static_cast<mpdgram_access_state>(change.lease);
+    output.observation = static_cast<mpdgram_access_state>(change.observation);
+    output.error = store_string(arena, change.error);
+  }
+  void operator()(const LinkQuality& quality) const {
+    output.type = MPDGRAM_EVENT_LINK_QUALITY;
+    output.link_quality = convert_link_quality(arena, quality);
   }
   void operator()(const LeaseChange& change) const {
     output.type = MPDGRAM_EVENT_LEASE_CHANGE;

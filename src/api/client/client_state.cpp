@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "mpdgram/client.h"
 #include "runtime/io/clock.h"
 
 namespace mpdgram::api {
@@ -202,6 +201,9 @@ std::optional<Event> ClientState::poll_event() {
       return pop_gap(pending);
     }
     unpolled_resets_.erase(unpolled_resets_.find(key));
+  } else if (const auto* access = std::get_if<AccessChange>(&next.detail);
+             access != nullptr && access->lease == AccessState::active) {
+    driven_robot_ = next.peer;
   }
   return events_.pop_front();
 }

@@ -11,6 +11,7 @@
 
 #include "base/gap_accumulator.h"
 #include "base/ring_queue.h"
+#include "mpdgram/client.h"
 #include "mpdgram/statistics.h"
 #include "runtime/ipc/messages.h"
 
@@ -45,6 +46,8 @@ class ClientState {
   }
   [[nodiscard]] bool has_output() const { return !datagrams_.empty() || has_events(); }
 
+  /// Returns the robot of the latest polled AccessChange with an active lease, or kDefaultPeer.
+  [[nodiscard]] PeerId get_driven_robot() const { return driven_robot_; }
   [[nodiscard]] const Peer* get_peer(PeerId peer) const;
   [[nodiscard]] std::optional<PeerId> find_peer(std::string_view name) const;
   [[nodiscard]] Statistics get_statistics() const;
@@ -74,6 +77,7 @@ class ClientState {
   std::deque<Peer> peers_;  ///< Indexed by PeerId.
   std::multimap<std::string, PeerId, std::less<>> peer_ids_;
   std::set<PeerId> gateways_;
+  PeerId driven_robot_ = kDefaultPeer;
   std::map<std::string, PeerId, std::less<>>
       connected_peer_ids_;  ///< Of each name's latest Connected.
   std::map<ConnectionKey, ConnectionStatistics> connections_;

@@ -8,6 +8,7 @@
 #include "api/client/worker_link.h"
 #include "api/close_tracker.h"
 #include "base/error.h"
+#include "base/quote.h"
 #include "runtime/io/clock.h"
 #include "runtime/io/event_sources.h"
 #include "runtime/io/poller.h"
@@ -26,6 +27,9 @@ constexpr Duration kAttachInterval = 100ms;
 /// Longer than a running daemon takes to report an outcome.
 constexpr Duration kClientCloseTimeout = 5s;
 constexpr Duration kBacklogRetryInterval = 1ms;
+constexpr Duration kControlTimeout = 5s;
+/// An older report would put bytes into the queue that have left it.
+constexpr Duration kQueueReportLifetime = 20ms;
 
 /// Returns true if `error` means that the daemon has not started, or has ended.
 bool is_absence(const Error& error) {
@@ -147,6 +151,34 @@ class LocalClient final : public Client {
     return rate;
   }
 
+  Result<PeerId> acquire_lease(std::string_view robot_name) override {
+    return start_access(ipc::AccessAction::acquire_lease, robot_name);
+  }
+  Result<void> release_lease(std::string_view robot_name) override {
+    return request_access(ipc::AccessAction::release_lease, robot_name);
+  }
+  Result<PeerId> observe_robot(std::string_view robot_name) override {
+    return start_access(ipc::AccessAction::observe, robot_name);
+  }
+  Result<void> unobserve_robot(std::string_view robot_name) override {
+    return request_access(ipc::AccessAction::unobserve, robot_name);
+  }
+
+  Result<void> set_path_priority(std::string_view path_name, unsigned priority,
+                                 Duration lifetime) override {
+    return send_hint({.path_name = std::string{path_name}, .priority = priority}, lifetime);
+  }
+  Result<void> set_path_available(std::string_view path_name, bool is_available,
+                                  Duration lifetime) override {
+    return send_hint({.path_name = std::string{path_name}, .is_available = is_available}, lifetime);
+  }
+  Result<void> report_path_queue(std::string_view path_name, std::size_t queued_bytes) override {
+    return request_control(ipc::PathHint{.path_name = std::string{path_name},
+                                         .queued_bytes = queued_bytes,
+                                         .expiry = get_time() + kQueueReportLifetime},
+                           std::nullopt);
+  }
+
   [[nodiscard]] Result<void> check_attachment() const override {
     return is_attached() ? Result<void>{} : tl::unexpected{attachment_error_};
   }
@@ -232,8 +264,10 @@ class LocalClient final : public Client {
   }
 
   Result<void> open_links(ipc::AttachResponse& attach_response) {
-    if (attach_response.peer_kind != ipc::PeerKind::robots && !config_.robots.empty()) {
-      return make_error("only a client of a gateway daemon can select robots");
+    if (!ipc::has_many_peers(attach_response.peer_kind) && !config_.robots.empty()) {
+      return make_error(
+          "only a client of a gateway daemon can select robots, or one of an operator that was "
+          "started without a robot");
     }
     is_gateway_client_ = attach_response.peer_kind == ipc::PeerKind::robots;
     Result<void> result;
@@ -314,6 +348,56 @@ class LocalClient final : public Client {
       return RefusalReason::not_connected;
     }
     return link->send_batch(peer, first_send_id, batch, options);
+  }
+
+  /// Without `timeout`, it waits as a send does, and succeeds without a reply.
+  Result<void> request_control(const ipc::ClientMessage& request, std::optional<Duration> timeout) {
+    if (close_deadline_ != kNever) {
+      return make_error(ErrorCode::not_connected, "the client is closed");
+    }
+    if (!is_attached()) {
+      return check_attachment();
+    }
+    user_ = {};
+    const auto reply = links_.front().request_control(request, timeout);
+    update_descriptor();
+    if (!reply && links_.front().is_broken()) {
+      return make_error(ErrorCode::not_connected, "the daemon closed the connection");
+    }
+    if (!reply && timeout) {
+      return make_error(ErrorCode::not_connected,
+                        "the daemon has not replied within {} s; it may be paused", *timeout / 1s);
+    }
+    return reply.value_or(Result<void>{});
+  }
+
+  Result<void> request_access(ipc::AccessAction action, std::string_view robot_name) {
+    return request_control(
+        ipc::AccessRequest{action, std::string{robot_name}, get_time() + kControlTimeout},
+        kControlTimeout);
+  }
+
+  Result<PeerId> start_access(ipc::AccessAction action, std::string_view robot_name) {
+    if (!config_.robots.empty() && std::ranges::count(config_.robots, robot_name) == 0) {
+      return make_error("robot_name {} is not among this client's `robots`",
+                        quote_text(robot_name));
+    }
+    return request_access(action, robot_name).and_then([&]() -> Result<PeerId> {
+      if (const auto peer = find_peer(robot_name)) {
+        return *peer;
+      }
+      return make_error(ErrorCode::not_found, "the daemon has not announced the robot {}",
+                        quote_text(robot_name));
+    });
+  }
+
+  Result<void> send_hint(ipc::PathHint hint, Duration lifetime) {
+    if (lifetime <= Duration::zero() || lifetime > kMaxHintLifetime) {
+      return make_error("the lifetime of a hint must be above 0 and at most {} s",
+                        kMaxHintLifetime / 1s);
+    }
+    hint.expiry = get_time() + lifetime;
+    return request_control(std::move(hint), kControlTimeout);
   }
 
   /// Makes the descriptor readable exactly when the application has work.

@@ -1,5 +1,6 @@
 #include "api/client/worker_link.h"
 
+#include "base/error.h"
 #include "runtime/io/clock.h"
 
 namespace mpdgram::api {
@@ -39,8 +40,16 @@ PeerId WorkerLink::Route::get_peer(Epoch epoch) const {
   return connection != connections.end() ? connection->second : make_event().peer;
 }
 
+PeerId WorkerLink::get_default_peer() const {
+  const auto worker_peer = find_worker_peer(kDefaultPeer);
+  return worker_peer ? routes_.at(*worker_peer).make_event().peer : kDefaultPeer;
+}
+
 std::optional<PeerId> WorkerLink::find_worker_peer(PeerId peer) const {
-  if (peer_kind_ != ipc::PeerKind::robots && !routes_.empty() &&
+  if (peer_kind_ == ipc::PeerKind::chosen_robots && peer == kDefaultPeer) {
+    peer = state_.get_driven_robot();
+  }
+  if (!ipc::has_many_peers(peer_kind_) && !routes_.empty() &&
       (peer == kDefaultPeer ||
        (peer_kind_ == ipc::PeerKind::gateways && state_.is_gateway(peer)))) {
     return routes_.begin()->first;
@@ -93,7 +102,7 @@ std::optional<RefusalReason> WorkerLink::send_batch(PeerId peer, SendId first_se
     outstanding_sends_.emplace_hint(outstanding_sends_.end(), first_send_id + index, worker_peer);
   }
   add_tokens(now, first_send_id, batch.size(), options.token);
-  wait_for_reply();
+  wait_for_reply(reply_timeout_);
   return std::exchange(awaited_refusal_, std::nullopt);
 }
 
@@ -101,23 +110,38 @@ SendRate WorkerLink::request_rate_share(PeerId peer, std::uint64_t max_bits_per_
   const PeerId worker_peer = find_worker_peer(peer).value_or(kDefaultPeer);
   if (!has_backlog()) {
     stream_.append_message<ipc::ClientMessage>(ipc::RateRequest{worker_peer, max_bits_per_second});
-    wait_for_reply();
+    wait_for_reply(reply_timeout_);
   }
   return rates_[{worker_peer, max_bits_per_second > 0}];
 }
 
-void WorkerLink::wait_for_reply() {
+std::optional<Result<void>> WorkerLink::request_control(const ipc::ClientMessage& request,
+                                                        std::optional<Duration> timeout) {
+  stream_.flush_output();
+  if (timeout || !has_backlog()) {
+    if (!stream_.append_message(request)) {
+      return make_error("the name exceeds {} bytes", ipc::kMaxEncodedSize);
+    }
+    wait_for_reply(timeout.value_or(reply_timeout_), timeout.has_value());
+  }
+  return std::exchange(awaited_result_, std::nullopt);
+}
+
+void WorkerLink::wait_for_reply(Duration timeout, bool tolerates_stall) {
   ++request_count_;
   stream_.flush_output();
-  if (reply_timeout_ == Duration::zero()) {
+  if (timeout == Duration::zero()) {
     return;
+  }
+  if (tolerates_stall) {
+    timed_out_request_ = 0;
   }
   awaited_request_ = request_count_;
   // A stalled worker costs the application one timeout, not one for each call.
   if (reply_count_ < timed_out_request_) {
     exchange_messages();
   }
-  const TimePoint deadline = io::read_host_time() + reply_timeout_;
+  const TimePoint deadline = io::read_host_time() + timeout;
   while (reply_count_ >= timed_out_request_ && reply_count_ < request_count_ && !is_broken()) {
     const Duration remaining_time = deadline - io::read_host_time();
     if (remaining_time > Duration::zero()) {
@@ -139,9 +163,9 @@ void WorkerLink::abandon_sends() {
     const Route& route = routes_.at(worker_peer);
     const DatagramPosition& position = positions[send_id];
     // In a failover, an operator's commands take the next gateway before the previous Reset.
-    const bool has_outlived_epoch = peer_kind_ == ipc::PeerKind::leased_robot &&
-                                    position.epoch <= route.latest_epoch &&
-                                    !route.connections.contains(position.epoch);
+    const bool has_outlived_epoch =
+        (peer_kind_ == ipc::PeerKind::leased_robot || peer_kind_ == ipc::PeerKind::chosen_robots) &&
+        position.epoch <= route.latest_epoch && !route.connections.contains(position.epoch);
     const Epoch epoch = position.sequence == kNoSequence || has_outlived_epoch
                             ? route.make_event().epoch
                             : position.epoch;
@@ -152,11 +176,13 @@ void WorkerLink::abandon_sends() {
     if (route.is_leased) {
       state_.add_event(route.make_event(LeaseChange{}));
     }
+    if (route.has_access) {
+      state_.add_event(route.make_event(AccessChange{.error = "the client has left its daemon"}));
+    }
     if (route.writable_deadline != kNever) {
       // The first precedes the Reset, as at an endpoint. The second tells when a send can succeed.
       state_.add_event(route.make_event(Writable{}));
-      state_.defer_writable(peer_kind_ == ipc::PeerKind::robots ? route.announced_peer
-                                                                : kDefaultPeer);
+      state_.defer_writable(ipc::has_many_peers(peer_kind_) ? route.announced_peer : kDefaultPeer);
     }
   }
 }
@@ -199,6 +225,9 @@ void WorkerLink::add_event(Route& route, Event event) {
     clear_writable_deadline(route);
   } else if (const auto* change = std::get_if<LeaseChange>(&event.detail)) {
     route.is_leased = !change->operator_name.empty();
+  } else if (const auto* access = std::get_if<AccessChange>(&event.detail)) {
+    route.has_access =
+        access->lease != AccessState::none || access->observation != AccessState::none;
   }
   state_.add_event(std::move(event));
 }
@@ -280,6 +309,12 @@ void WorkerLink::handle_message(const ipc::SendReply& reply) {
 void WorkerLink::handle_message(const ipc::RateReply& reply) {
   ++reply_count_;
   rates_[{reply.request.peer, reply.request.max_bits_per_second > 0}] = reply.rate;
+}
+
+void WorkerLink::handle_message(const ipc::ControlReply& reply) {
+  if (++reply_count_ == awaited_request_) {
+    awaited_result_ = reply.error ? Result<void>{tl::unexpected{*reply.error}} : Result<void>{};
+  }
 }
 
 void WorkerLink::handle_message(const ipc::PeerIdentity& message) {

@@ -33,9 +33,7 @@ class WorkerLink {
   [[nodiscard]] bool has_backlog() const { return stream_.get_backlog_size() > 0; }
   [[nodiscard]] bool has_outstanding_outcomes() const { return !outstanding_sends_.empty(); }
   /// For the link to a robot or an operator: returns the peer that kDefaultPeer stands for now.
-  [[nodiscard]] PeerId get_default_peer() const {
-    return routes_.empty() ? kDefaultPeer : routes_.begin()->second.make_event().peer;
-  }
+  [[nodiscard]] PeerId get_default_peer() const;
   /// Returns nothing unless the worker knows `peer`. Of the workers that do, the one with the
   /// greatest result serves it now.
   [[nodiscard]] std::optional<std::pair<bool, Epoch>> rank_route(PeerId peer) const;
@@ -48,6 +46,10 @@ class WorkerLink {
   [[nodiscard]] std::optional<RefusalReason> send_batch(PeerId peer, SendId first_send_id,
                                                         Batch batch, const SendOptions& options);
   [[nodiscard]] SendRate request_rate_share(PeerId peer, std::uint64_t max_bits_per_second);
+  /// Sends an AccessRequest or a PathHint. Returns the reply, or nothing after `timeout`.
+  /// Without `timeout`, it waits as a send does.
+  [[nodiscard]] std::optional<Result<void>> request_control(const ipc::ClientMessage& request,
+                                                            std::optional<Duration> timeout);
   /// Reports the outstanding outcomes as unknown and the leases as ended, before a detachment.
   void abandon_sends();
 
@@ -58,6 +60,7 @@ class WorkerLink {
     std::map<Epoch, PeerId> connections;
     Epoch latest_epoch{};
     bool is_leased = false;
+    bool has_access = false;               ///< Of the latest AccessChange.
     TimePoint writable_deadline = kNever;  ///< kNever unless a Writable is due.
 
     /// Returns an event of the newest connection, or with epoch 0 if there is none.
@@ -73,7 +76,8 @@ class WorkerLink {
   };
 
   /// Sends the request that was just appended, and handles messages until its reply or the timeout.
-  void wait_for_reply();
+  /// A worker that has missed a timeout is waited for again only if `tolerates_stall`.
+  void wait_for_reply(Duration timeout, bool tolerates_stall = false);
   [[nodiscard]] std::optional<PeerId> find_worker_peer(PeerId peer) const;
   /// Breaks the link, and returns null, if the worker has not announced `worker_peer`.
   [[nodiscard]] Route* find_route(PeerId worker_peer);
@@ -89,6 +93,7 @@ class WorkerLink {
   void handle_message(const ipc::SubscriptionReply& reply);
   void handle_message(const ipc::SendReply& reply);
   void handle_message(const ipc::RateReply& reply);
+  void handle_message(const ipc::ControlReply& reply);
   void handle_message(const ipc::PeerIdentity& message);
   void handle_message(const ipc::DatagramOffer& offer);
   void handle_message(Event event);
@@ -115,6 +120,7 @@ class WorkerLink {
   std::uint64_t awaited_request_ = 0;
   std::uint64_t timed_out_request_ = 0;
   std::optional<RefusalReason> awaited_refusal_;
+  std::optional<Result<void>> awaited_result_;
 };
 
 }  // namespace mpdgram::api

@@ -24,15 +24,16 @@ constexpr Duration kGatewayWriteInterval = std::chrono::milliseconds{2};
 class ClientPort final : public ApplicationPort {
  public:
   ClientPort(PortSet& ports, std::shared_ptr<ClientMailbox> mailbox, ipc::PeerKind peer_kind,
-             PeerResolver resolve_peer, io::Poller poller, io::Timer timer)
+             PeerResolver resolve_peer, DaemonControl* control, io::Poller poller, io::Timer timer)
       : ports_(ports),
         mailbox_(std::move(mailbox)),
         resolve_peer_(std::move(resolve_peer)),
+        control_(control != nullptr ? *control : refusing_control_),
         is_gateway_(peer_kind == ipc::PeerKind::robots),
         poller_(std::move(poller)),
         timer_(std::move(timer)),
         context_{ports, is_gateway_ ? kGatewayWriteInterval : Duration::zero()} {
-    if (!is_gateway_) {
+    if (!ipc::has_many_peers(peer_kind)) {
       // A robot has no gateway yet.
       peers_[kOnlyPeer].identity =
           peer_kind == ipc::PeerKind::gateways ? Peer{} : resolve_peer_(kOnlyPeer);
@@ -306,6 +307,24 @@ class ClientPort final : public ApplicationPort {
         request, session.has_peer(request.peer) ? allocate_rate(client, request) : SendRate{}});
   }
 
+  void handle_request(ClientId /*client*/, ClientSession& session,
+                      const ipc::AccessRequest& request) {
+    const bool starts_access = request.action == ipc::AccessAction::acquire_lease ||
+                               request.action == ipc::AccessAction::observe;
+    write_result(session,
+                 starts_access && io::read_host_time() > request.deadline
+                     ? make_error(ErrorCode::not_connected, "the daemon read the request too late")
+                     : control_.change_access(request.action, request.robot_name));
+  }
+
+  void handle_request(ClientId /*client*/, ClientSession& session, const ipc::PathHint& hint) {
+    write_result(session, control_.apply_path_hint(hint));
+  }
+
+  static void write_result(ClientSession& session, const Result<void>& result) {
+    session.write_reply(ipc::ControlReply{result ? std::nullopt : std::optional{result.error()}});
+  }
+
   std::optional<RefusalReason> send_batch(ClientId client, const ipc::SendRequest& request) {
     const ipc::BatchOptions& options = request.options;
     if (options.channel == kControlChannel) {
@@ -362,6 +381,8 @@ class ClientPort final : public ApplicationPort {
   PortSet& ports_;
   std::shared_ptr<ClientMailbox> mailbox_;  ///< Keeps the listener running.
   PeerResolver resolve_peer_;
+  DaemonControl refusing_control_;
+  DaemonControl& control_;
   bool is_gateway_;
   io::Poller poller_;
   io::Timer timer_;
@@ -379,11 +400,12 @@ class ClientPort final : public ApplicationPort {
 }  // namespace
 
 Result<void> add_client_port(PortSet& ports, const std::filesystem::path& socket_path,
-                             ipc::PeerKind peer_kind, PeerResolver resolve_peer) {
+                             ipc::PeerKind peer_kind, PeerResolver resolve_peer,
+                             DaemonControl* control) {
   return ClientListener::open(socket_path, 1, peer_kind).and_then([&](const auto& listener) {
     return add_client_port(ports,
                            std::shared_ptr<ClientMailbox>{listener, &listener->get_mailbox(0)},
-                           peer_kind, std::move(resolve_peer));
+                           peer_kind, std::move(resolve_peer), control);
   });
 }
 
@@ -396,13 +418,14 @@ Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientListener> lis
 }
 
 Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientMailbox> mailbox,
-                             ipc::PeerKind peer_kind, PeerResolver resolve_peer) {
+                             ipc::PeerKind peer_kind, PeerResolver resolve_peer,
+                             DaemonControl* control) {
   auto poller = io::Poller::open();
   auto timer = io::Timer::open();
   return check_all(poller, timer).and_then([&] {
     auto port =
         std::make_unique<ClientPort>(ports, std::move(mailbox), peer_kind, std::move(resolve_peer),
-                                     std::move(*poller), std::move(*timer));
+                                     control, std::move(*poller), std::move(*timer));
     return port->add_descriptors().and_then([&] { return ports.add_port(std::move(port)); });
   });
 }

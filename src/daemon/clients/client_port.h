@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "daemon/clients/client_listener.h"
+#include "daemon/clients/daemon_control.h"
 #include "daemon/ports/port_set.h"
 
 namespace mpdgram::daemon {
@@ -21,8 +22,10 @@ template <typename Config>
 using PeerResolver = std::function<Peer(PeerId)>;
 
 /// Listens at `socket_path`, and adds the clients to the `ports` of a robot or an operator.
+/// Without `control`, which must outlive `ports`, the requests of DaemonControl fail.
 [[nodiscard]] Result<void> add_client_port(PortSet& ports, const std::filesystem::path& socket_path,
-                                           ipc::PeerKind peer_kind, PeerResolver resolve_peer);
+                                           ipc::PeerKind peer_kind, PeerResolver resolve_peer,
+                                           DaemonControl* control = nullptr);
 
 /// Adds the clients of `listener` to the `ports` of the worker that runs `gateway`.
 [[nodiscard]] Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientListener> listener,
@@ -30,6 +33,7 @@ using PeerResolver = std::function<Peer(PeerId)>;
 
 /// Adds the clients whose links arrive in `mailbox`.
 [[nodiscard]] Result<void> add_client_port(PortSet& ports, std::shared_ptr<ClientMailbox> mailbox,
-                                           ipc::PeerKind peer_kind, PeerResolver resolve_peer);
+                                           ipc::PeerKind peer_kind, PeerResolver resolve_peer,
+                                           DaemonControl* control = nullptr);
 
 }  // namespace mpdgram::daemon

@@ -21,6 +21,8 @@ class PeerSummary {
       std::erase_if(entries_, [&](const Entry& entry) { return entry.event.epoch == event.epoch; });
     } else if (holds_any<LeaseChange>(event)) {
       lease_ = event;
+    } else if (holds_any<AccessChange>(event)) {
+      access_ = event;
     } else if (holds_any<Connected, Reachability, PathTable, ReadChannels>(event)) {
       std::erase_if(entries_, [&](const Entry& entry) {
         return entry.event.detail.index() == event.detail.index() &&
@@ -30,15 +32,17 @@ class PeerSummary {
     }
   }
 
-  /// A lease outlasts its connection, so it comes last, with the newest epoch or 0.
+  /// Leases and access outlast a connection, so they come last, with the newest epoch or 0.
   [[nodiscard]] std::vector<Entry> get_entries() const {
     std::vector<Entry> entries = entries_;
-    if (lease_) {
-      Epoch epoch = 0;
-      for (const Entry& entry : entries_) {
-        epoch = std::max(epoch, entry.event.epoch);
+    Epoch epoch = 0;
+    for (const Entry& entry : entries_) {
+      epoch = std::max(epoch, entry.event.epoch);
+    }
+    for (const std::optional<Event>& event : {lease_, access_}) {
+      if (event) {
+        entries.push_back({{event->peer, epoch, event->detail}});
       }
-      entries.push_back({{lease_->peer, epoch, lease_->detail}});
     }
     return entries;
   }
@@ -55,6 +59,7 @@ class PeerSummary {
 
   std::vector<Entry> entries_;
   std::optional<Event> lease_;
+  std::optional<Event> access_;
 };
 
 }  // namespace mpdgram::daemon

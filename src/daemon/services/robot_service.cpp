@@ -8,6 +8,7 @@
 #include "daemon/takeover/grant_memory.h"
 #include "daemon/takeover/port_host.h"
 #include "daemon/takeover/robot_identity.h"
+#include "mpdgram/client.h"
 #include "takeover/lease/lease_server.h"
 
 namespace mpdgram::daemon {
@@ -31,7 +32,7 @@ takeover::LeaseServerConfig make_lease_config(const RobotServiceConfig& config,
 }
 
 /// Connects a robot's UDP applications to its gateway, and enforces the operator lease.
-class RobotService final : public Service, public PeerSender {
+class RobotService final : public Service, public PeerSender, public DaemonControl {
  public:
   RobotService(const RobotServiceConfig& config, const takeover::RobotIdentity& identity,
                std::unique_ptr<api::InternalRobot> robot, io::Poller& poller)
@@ -47,10 +48,10 @@ class RobotService final : public Service, public PeerSender {
   ~RobotService() override { robot_->set_transmission_observer({}); }
 
   [[nodiscard]] Result<void> open_ports() {
-    return check_all(
-        add_udp_port(ports_, config_.channels),
-        add_client_port(ports_, get_client_socket_path(config_), ipc::PeerKind::gateways,
-                        [this](PeerId) { return *robot_->get_peer(latest_event_peer_); }));
+    return check_all(add_udp_port(ports_, config_.channels),
+                     add_client_port(
+                         ports_, get_client_socket_path(config_), ipc::PeerKind::gateways,
+                         [this](PeerId) { return *robot_->get_peer(latest_event_peer_); }, this));
   }
 
   void handle_readable(std::uint64_t token) override {
@@ -75,7 +76,19 @@ class RobotService final : public Service, public PeerSender {
     return lease_.get_send_rate();
   }
 
+  Result<void> apply_path_hint(const ipc::PathHint& hint) override {
+    const TimePoint now = io::read_host_time();
+    if (hint.queued_bytes) {
+      return hint.expiry > now ? robot_->report_path_queue(hint.path_name, *hint.queued_bytes)
+                               : Result<void>{};
+    }
+    // An expired hint still replaces the previous one.
+    return robot_->hint_path(hint.path_name, hint.priority, hint.is_available,
+                             std::clamp(hint.expiry, now, now + kMaxHintLifetime) - now);
+  }
+
   void handle_tick(TimePoint now) override {
+    robot_->expire_path_hints();
     lease_.handle_tick(now);
     handle_readable(
         kRobotToken);  // The tick may have closed the endpoint, whose last events are due.

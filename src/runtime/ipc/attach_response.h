@@ -24,10 +24,15 @@ struct LinkDescriptors {
 
 /// The peers that a daemon offers to its clients.
 enum class PeerKind : std::uint8_t {
-  robots,        ///< Of a gateway, which has no default peer.
-  leased_robot,  ///< Of an operator.
-  gateways,      ///< Of a robot. They share one PeerId of the worker.
+  robots,         ///< Of a gateway, which has no default peer.
+  leased_robot,   ///< Of an operator that was started for one robot.
+  gateways,       ///< Of a robot. They share one PeerId of the worker.
+  chosen_robots,  ///< Of an operator that was started without a robot.
 };
+
+[[nodiscard]] inline bool has_many_peers(PeerKind kind) {
+  return kind == PeerKind::robots || kind == PeerKind::chosen_robots;
+}
 
 struct AttachResponse {
   PeerKind peer_kind = PeerKind::robots;

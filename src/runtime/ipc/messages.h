@@ -12,6 +12,7 @@
 #include "core/wire/capabilities.h"
 #include "core/wire/fields.h"
 #include "mpdgram/events.h"
+#include "mpdgram/result.h"
 #include "mpdgram/statistics.h"
 #include "runtime/ipc/claim_table.h"
 
@@ -83,8 +84,38 @@ struct RateRequest {
                                  wire::Field<2, &RateRequest::max_bits_per_second>>;
 };
 
+enum class AccessAction : std::uint8_t { acquire_lease, release_lease, observe, unobserve };
+constexpr wire::EnumRange<AccessAction> get_enum_range(AccessAction /*value*/) {
+  return {.last = AccessAction::unobserve};
+}
+
+/// For an operator daemon. It is answered with a ControlReply.
+struct AccessRequest {
+  AccessAction action{};
+  std::string robot_name;
+  TimePoint deadline;  ///< When the client stops waiting. A later request starts nothing.
+
+  using Fields = wire::FieldList<wire::Field<1, &AccessRequest::action>,
+                                 wire::Field<2, &AccessRequest::robot_name>,
+                                 wire::Field<3, &AccessRequest::deadline>>;
+};
+
+/// For a robot daemon. It is answered with a ControlReply.
+struct PathHint {
+  std::string path_name;
+  std::optional<std::uint32_t> priority;
+  std::optional<bool> is_available;
+  std::optional<std::uint64_t> queued_bytes;
+  TimePoint expiry;
+
+  using Fields =
+      wire::FieldList<wire::Field<1, &PathHint::path_name>, wire::Field<2, &PathHint::priority>,
+                      wire::Field<3, &PathHint::is_available>,
+                      wire::Field<4, &PathHint::queued_bytes>, wire::Field<5, &PathHint::expiry>>;
+};
+
 /// The index of the alternative is the message's type: append new types at the end.
-using ClientMessage = std::variant<Subscription, SendRequest, RateRequest>;
+using ClientMessage = std::variant<Subscription, SendRequest, RateRequest, AccessRequest, PathHint>;
 
 /// Follows the events that describe the connections at the time of the Subscription.
 struct SubscriptionReply {
@@ -109,6 +140,12 @@ struct RateReply {
 
   using Fields =
       wire::FieldList<wire::Field<1, &RateReply::request>, wire::Field<2, &RateReply::rate>>;
+};
+
+struct ControlReply {
+  std::optional<Error> error;
+
+  using Fields = wire::FieldList<wire::Field<1, &ControlReply::error>>;
 };
 
 /// Precedes the first other message about `peer`. A robot daemon repeats it before the Connected or
@@ -161,8 +198,8 @@ struct DatagramOffer {
 };
 
 /// Append new types at the end, also to EventDetail. A client skips a type that it does not know.
-using DaemonMessage =
-    std::variant<SubscriptionReply, SendReply, RateReply, PeerIdentity, DatagramOffer, Event>;
+using DaemonMessage = std::variant<SubscriptionReply, SendReply, RateReply, PeerIdentity,
+                                   DatagramOffer, Event, ControlReply>;
 
 /// Returns true if the client that gets `report` is owed a Writable event.
 [[nodiscard]] inline bool reports_would_block(const OutcomeReport& report) {

@@ -7,7 +7,7 @@
 namespace mpdgram {
 
 constexpr wire::EnumRange<RejectionReason> get_enum_range(RejectionReason /*value*/) {
-  return {.last = RejectionReason::unsupported_version,
+  return {.last = RejectionReason::duplicate_key,
           .fallback = RejectionReason::unsupported_version};
 }
 constexpr wire::EnumRange<Outcome> get_enum_range(Outcome /*value*/) {
@@ -15,6 +15,12 @@ constexpr wire::EnumRange<Outcome> get_enum_range(Outcome /*value*/) {
 }
 constexpr wire::EnumRange<RefusalReason> get_enum_range(RefusalReason /*value*/) {
   return {.last = RefusalReason{kRefusalReasonCount - 1}, .fallback = RefusalReason::expired};
+}
+constexpr wire::EnumRange<AccessState> get_enum_range(AccessState /*value*/) {
+  return {.last = AccessState::active, .fallback = AccessState::pending};
+}
+constexpr wire::EnumRange<ErrorCode> get_enum_range(ErrorCode /*value*/) {
+  return {.last = ErrorCode::system, .fallback = ErrorCode::system};
 }
 constexpr wire::EnumRange<PeerRole> get_enum_range(PeerRole /*value*/) {
   return {.last = PeerRole::supervisor, .fallback = PeerRole::robot};
@@ -94,6 +100,15 @@ struct Schema<LossHint> {
 template <>
 struct Schema<ReadChannels> {
   using Fields = FieldList<Field<1, &ReadChannels::channels>>;
+};
+template <>
+struct Schema<AccessChange> {
+  using Fields = FieldList<Field<1, &AccessChange::lease>, Field<2, &AccessChange::observation>,
+                           Field<3, &AccessChange::error>>;
+};
+template <>
+struct Schema<Error> {
+  using Fields = FieldList<Field<1, &Error::message>, Field<2, &Error::code>>;
 };
 template <>
 struct Schema<Event> {

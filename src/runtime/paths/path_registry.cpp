@@ -58,18 +58,45 @@ Result<void> PathRegistry::update_settings(TimePoint now, std::string_view name,
   return {};
 }
 
-Result<void> PathRegistry::set_priority(TimePoint now, std::string_view name, unsigned priority) {
+Result<void> PathRegistry::set_priority(TimePoint now, std::string_view name, unsigned priority,
+                                        TimePoint expiry) {
   if (priority > kMaxPathPriority) {
     return make_error("path priority {} is not between 0 and {}", priority, kMaxPathPriority);
   }
-  return update_settings(now, name, [priority](Settings& settings) {
+  return update_settings(now, name, [&](Settings& settings) {
+    settings.priority_expiry = expiry;
     settings.priority = static_cast<std::uint8_t>(priority);
   });
 }
 
-Result<void> PathRegistry::set_available(TimePoint now, std::string_view name, bool is_available) {
-  return update_settings(
-      now, name, [is_available](Settings& settings) { settings.is_available = is_available; });
+Result<void> PathRegistry::set_available(TimePoint now, std::string_view name, bool is_available,
+                                         TimePoint expiry) {
+  return update_settings(now, name, [&](Settings& settings) {
+    settings.is_available = is_available;
+    settings.availability_expiry = expiry;
+  });
+}
+
+bool PathRegistry::expire_settings(TimePoint now) {
+  bool has_expired = false;
+  for (auto& [name, settings] : settings_) {
+    if (now >= settings.priority_expiry) {
+      settings.priority.reset();
+      settings.priority_expiry = kNever;
+      has_expired = true;
+    }
+    if (now >= settings.availability_expiry) {
+      settings.is_available = true;
+      settings.availability_expiry = kNever;
+      has_expired = true;
+    }
+  }
+  if (has_expired) {
+    for (const auto& [path_id, path] : paths_) {
+      publish_path(now, path_id, path);
+    }
+  }
+  return has_expired;
 }
 
 Result<void> PathRegistry::report_queue(TimePoint now, std::string_view name,

@@ -24,8 +24,13 @@ class PathRegistry {
   void set_path(TimePoint now, PathId path_id, const robot::LocalPath& path);
   void remove_path(TimePoint now, PathId path_id);
 
-  [[nodiscard]] Result<void> set_priority(TimePoint now, std::string_view name, unsigned priority);
-  [[nodiscard]] Result<void> set_available(TimePoint now, std::string_view name, bool is_available);
+  /// These two last until expire_settings is called at or after `expiry`.
+  [[nodiscard]] Result<void> set_priority(TimePoint now, std::string_view name, unsigned priority,
+                                          TimePoint expiry = kNever);
+  [[nodiscard]] Result<void> set_available(TimePoint now, std::string_view name, bool is_available,
+                                           TimePoint expiry = kNever);
+  /// Returns true if a setting has expired.
+  bool expire_settings(TimePoint now);
   /// `name` must be that of one path, and not of a group.
   [[nodiscard]] Result<void> report_queue(TimePoint now, std::string_view name,
                                           std::size_t queued_bytes);
@@ -37,6 +42,8 @@ class PathRegistry {
   struct Settings {
     std::optional<std::uint8_t> priority;
     bool is_available = true;
+    TimePoint priority_expiry = kNever;
+    TimePoint availability_expiry = kNever;
     friend bool operator==(const Settings&, const Settings&) = default;
   };
 

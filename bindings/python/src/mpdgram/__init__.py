@@ -15,6 +15,7 @@ from .config import (
 from .datagram import DEFAULT_LIFETIME, Datagram, Payload
 from .endpoint import Endpoint
 from .enums import (
+    AccessState,
     CongestionKind,
     DropReason,
     ErrorCode,
@@ -37,12 +38,15 @@ from .errors import (
     WouldBlockError,
 )
 from .events import (
+    AccessChange,
     Connected,
     Event,
     Gap,
     LeaseChange,
+    LinkQuality,
     LossHint,
     OutcomeReport,
+    PathQuality,
     PathTable,
     Reachability,
     ReadChannels,
@@ -59,6 +63,8 @@ from .statistics import ConnectionStatistics, DatagramCounters, PathStatistics, 
 __version__: str = _library_functions.mpdgram_get_version().decode()
 
 __all__ = [
+    "AccessChange",
+    "AccessState",
     "AsyncDriver",
     "Client",
     "ClientConfig",
@@ -81,6 +87,7 @@ __all__ = [
     "GatewayConfig",
     "InvalidArgumentError",
     "LeaseChange",
+    "LinkQuality",
     "LossHint",
     "MAX_BATCH_BYTES",
     "MAX_BATCH_SIZE",
@@ -91,6 +98,7 @@ __all__ = [
     "OutcomeReport",
     "PathConfig",
     "PathStatistics",
+    "PathQuality",
     "PathStatus",
     "PathTable",
     "Payload",

@@ -39,6 +39,13 @@ _BLOCKING_PROTOTYPES: _Prototypes = {
     "mpdgram_destroy": (None, _POINTER),
     "mpdgram_client_send": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
     "mpdgram_client_send_batch": (_STATUS, _POINTER, c_uint32, *_SEND_PARAMETERS),
+    "mpdgram_client_acquire_lease": (_STATUS, _POINTER, c_char_p, _POINTER),
+    "mpdgram_client_release_lease": (_STATUS, _POINTER, c_char_p),
+    "mpdgram_client_observe_robot": (_STATUS, _POINTER, c_char_p, _POINTER),
+    "mpdgram_client_unobserve_robot": (_STATUS, _POINTER, c_char_p),
+    "mpdgram_client_set_path_priority": (_STATUS, _POINTER, c_char_p, c_uint32, c_int64),
+    "mpdgram_client_set_path_available": (_STATUS, _POINTER, c_char_p, c_bool, c_int64),
+    "mpdgram_client_report_path_queue": (_STATUS, _POINTER, c_char_p, c_size_t),
     "mpdgram_client_request_rate_share_sized":
         (_STATUS, _POINTER, c_uint32, ctypes.c_uint64, _POINTER, c_size_t),
 }

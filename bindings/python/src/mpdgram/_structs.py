@@ -211,6 +211,25 @@ class mpdgram_path_table(ctypes.Structure):
     ]
 
 
+class mpdgram_path_quality(ctypes.Structure):
+    _fields_ = [
+        ("name", ctypes.c_char_p),
+        ("status", ctypes.c_uint32),
+        ("rtt_ns", ctypes.c_int64),
+        ("loss_ratio", ctypes.c_double),
+    ]
+
+
+class mpdgram_link_quality(ctypes.Structure):
+    _fields_ = [
+        ("paths", ctypes.POINTER(ctypes.POINTER(mpdgram_path_quality))),
+        ("path_count", ctypes.c_size_t),
+        ("bits_per_second", ctypes.c_uint64),
+        ("robot_rtt_ns", ctypes.c_int64),
+        ("operator_rtt_ns", ctypes.c_int64),
+    ]
+
+
 class mpdgram_event(ctypes.Structure):
     _fields_ = [
         ("struct_size", ctypes.c_size_t),
@@ -231,6 +250,10 @@ class mpdgram_event(ctypes.Structure):
         ("is_planned_move", ctypes.c_bool),
         ("channels", ctypes.POINTER(ctypes.c_uint8)),
         ("is_forwarded", ctypes.c_bool),
+        ("lease", ctypes.c_uint32),
+        ("observation", ctypes.c_uint32),
+        ("error", ctypes.c_char_p),
+        ("link_quality", ctypes.POINTER(mpdgram_link_quality)),
     ]
 
 

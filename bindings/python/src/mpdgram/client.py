@@ -34,7 +34,7 @@ from .statistics import SendRate
 class ClientConfig:
     """The argument of `open_client`. `socket_path` is a daemon's client socket or its directory.
 
-    The client receives `channels`. On a gateway it sees only the names in `robots`, if any.
+    The client receives `channels`. Of many robots, it sees only the names in `robots`, if any.
     A send or a rate query waits up to `reply_timeout` seconds for the daemon's reply. With
     `allows_absent_daemon`, the client opens without a daemon, and attaches when one starts.
     """
@@ -49,8 +49,9 @@ class ClientConfig:
 class Client(Endpoint):
     """Uses the connections of a robot, gateway or operator daemon on the same host.
 
-    Only the client of a gateway needs the `peer` arguments. If the daemon ends, each connection
-    has a Reset, and the client attaches again when the daemon returns.
+    Only the client of a gateway needs the `peer` arguments. With an operator daemon that was started
+    without a robot, the default is the robot of the latest polled AccessChange with an active lease.
+    If the daemon ends, each connection has a Reset, and the client attaches again when it returns.
     """
 
     _is_usable_in_child = True
@@ -106,6 +107,59 @@ class Client(Endpoint):
             raise InvalidArgumentError(f"{max_bits_per_second=} is out of range")
         function = blocking_library.mpdgram_client_request_rate_share_sized
         return self._query_send_rate(function, check_uint32(peer, "peer"), max_bits_per_second)
+
+    def acquire_lease(self, robot_name: str) -> int:
+        """Have an operator daemon request a robot's lease, and release any other. Return its peer.
+
+        This and the next three methods wait up to 5 s for the daemon to accept the request. An
+        AccessChange reports the result. Leases and observations outlast the client.
+        """
+        peer = c_uint32()
+        function = blocking_library.mpdgram_client_acquire_lease
+        self._call(function, encode_text(robot_name), byref(peer))
+        return peer.value
+
+    def release_lease(self, robot_name: str = "") -> None:
+        """Release the lease after the accepted commands. With `robot_name`, only that robot's."""
+        self._call(blocking_library.mpdgram_client_release_lease, encode_text(robot_name))
+
+    def observe_robot(self, robot_name: str) -> int:
+        """Have an operator daemon receive a robot's datagrams without driving. Return its peer."""
+        peer = c_uint32()
+        function = blocking_library.mpdgram_client_observe_robot
+        self._call(function, encode_text(robot_name), byref(peer))
+        return peer.value
+
+    def unobserve_robot(self, robot_name: str) -> None:
+        """End the observation of a robot."""
+        self._call(blocking_library.mpdgram_client_unobserve_robot, encode_text(robot_name))
+
+    def set_path_priority(
+        self, path_name: str, priority: int, *, lifetime: float | None = None
+    ) -> None:
+        """As in Robot, for a robot daemon. It lasts for `lifetime` seconds, by default 10."""
+        self._call(
+            blocking_library.mpdgram_client_set_path_priority,
+            encode_text(path_name),
+            check_uint32(priority, "priority"),
+            encode_duration(lifetime, NANOSECONDS_PER_SECOND, "lifetime"),
+        )
+
+    def set_path_available(
+        self, path_name: str, is_available: bool, *, lifetime: float | None = None
+    ) -> None:
+        """As in Robot, for a robot daemon. It lasts for `lifetime` seconds, by default 10."""
+        self._call(
+            blocking_library.mpdgram_client_set_path_available,
+            encode_text(path_name),
+            is_available,
+            encode_duration(lifetime, NANOSECONDS_PER_SECOND, "lifetime"),
+        )
+
+    def report_path_queue(self, path_name: str, queued_bytes: int) -> None:
+        """As in Robot, for a robot daemon. It waits like a send, and succeeds without a reply."""
+        function = blocking_library.mpdgram_client_report_path_queue
+        self._call(function, encode_text(path_name), check_uint32(queued_bytes, "queued_bytes"))
 
     def check_attachment(self) -> None:
         """Raise Error with the cause of the latest failure, unless the client is attached."""

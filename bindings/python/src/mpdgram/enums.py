@@ -136,6 +136,14 @@ class PathStatus(_OpenEnum):
     SOCKET_ERROR = 10
 
 
+class AccessState(_OpenEnum):
+    """The state of an operator daemon's lease or observation of a robot."""
+
+    NONE = 0
+    PENDING = 1
+    ACTIVE = 2
+
+
 class DropReason(_OpenEnum):
     """Why a received packet, or the datagram in it, was discarded."""
 

@@ -4,9 +4,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from ._library import decode_text
+from ._library import NANOSECONDS_PER_SECOND, decode_text
 from ._structs import NO_SEQUENCE, mpdgram_event
-from .enums import Outcome, RefusalReason, RejectionReason, ResetReason
+from .enums import AccessState, Outcome, PathStatus, RefusalReason, RejectionReason, ResetReason
 
 
 @dataclass(slots=True)
@@ -122,6 +122,61 @@ class ReadChannels(Event):
     channels: frozenset[int]
 
 
+@dataclass(slots=True)
+class AccessChange(Event):
+    """For a Client of an operator daemon: its lease or observation of the robot has changed.
+
+    `error` says why one of the two has ended or cannot start, unless the change was requested.
+    """
+
+    lease: AccessState
+    observation: AccessState
+    error: str = ""
+
+
+class PathQuality(NamedTuple):
+    name: str
+    status: PathStatus
+    rtt: float
+    loss_ratio: float
+
+
+@dataclass(slots=True)
+class LinkQuality(Event):
+    """For a Client of an operator daemon, twice a second: the robot's paths and send rate.
+
+    `robot_rtt` and `operator_rtt` are the round trips of the two legs, in seconds.
+    """
+
+    paths: list[PathQuality]
+    bits_per_second: int
+    robot_rtt: float
+    operator_rtt: float
+
+
+def _decode_access_change(event: mpdgram_event) -> tuple[object, ...]:
+    return (AccessState(event.lease), AccessState(event.observation), decode_text(event.error))
+
+
+def _decode_link_quality(event: mpdgram_event) -> tuple[object, ...]:
+    quality = event.link_quality.contents
+    paths = [pointer.contents for pointer in quality.paths[: quality.path_count]]
+    return (
+        [
+            PathQuality(
+                decode_text(path.name),
+                PathStatus(path.status),
+                path.rtt_ns / NANOSECONDS_PER_SECOND,
+                path.loss_ratio,
+            )
+            for path in paths
+        ],
+        quality.bits_per_second,
+        quality.robot_rtt_ns / NANOSECONDS_PER_SECOND,
+        quality.operator_rtt_ns / NANOSECONDS_PER_SECOND,
+    )
+
+
 def _decode_outcome_report(event: mpdgram_event) -> tuple[object, ...]:
     is_refused = event.outcome == Outcome.REFUSED
     return (
@@ -162,6 +217,8 @@ _EVENT_DECODERS: list[tuple[Callable[..., Event], Callable[[mpdgram_event], tupl
     (LeaseChange, lambda event: (decode_text(event.operator_name),)),
     (LossHint, _decode_loss_hint),
     (ReadChannels, lambda event: (frozenset(event.channels[: event.count]),)),
+    (AccessChange, _decode_access_change),
+    (LinkQuality, _decode_link_quality),
 ]
 
 
