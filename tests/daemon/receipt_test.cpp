@@ -2,6 +2,7 @@
 
 #include "base/random_source.h"
 #include "daemon/channel_fixture.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -163,14 +164,34 @@ TEST_F(ReceiptTest, ReceiptForEarlierProcessOrOtherWorkerConfirmsNothing) {
   EXPECT_THAT(sent_texts, IsEmpty());
 }
 
-TEST_F(ReceiptTest, ReplyThatEqualsReceiptIsPayload) {
+TEST_F(ReceiptTest, ReceiptAtDataPortIsIgnoredButReplyOfItsFormatIsPayload) {
   open_channel(1);
   const VirtualDatagram datagram = write_and_read("a");
-  const std::string reply = encode_receipt(get_header(datagram).token);
-  send_request(datagram.source, reply);
+  receipts::Token token = get_header(datagram).token;
+  send_request(datagram.source, encode_receipt(token));
+  send_request(datagram.source, encode_receipt(token, ReceiptType::expired));
+  token.front() ^= std::byte{1};
+  send_request(datagram.source, encode_receipt(token));
+  send_request(datagram.source, datagram.text);
   run_for(2s);
-  EXPECT_THAT(sent_texts, ElementsAre(reply));
+  EXPECT_THAT(sent_texts, ElementsAre(encode_receipt(token), datagram.text));
   EXPECT_THAT(dispositions, ElementsAre(unknown));
+}
+
+TEST_F(ReceiptTest, GapNoticeOfDiscardedDatagramPrecedesReset) {
+  config.has_header = true;
+  open_channel();
+  write_datagram("expires");
+  get_ports().handle_event({.detail = Reset{}}, "r0");
+  run_for(lifetime + 1ms);
+  send_receipt(get_application().read_datagram().value(), ReceiptType::expired);
+  run_for(11ms);
+  const std::vector<std::string> texts = read_texts();
+  const std::string gap_notice = encode_notice({RecordType::gap, 1});
+  ASSERT_THAT(texts,
+              testing::AllOf(testing::SizeIs(2), testing::Contains(testing::EndsWith(gap_notice))));
+  expect_known_issue("A gap notice can follow its connection's reset",
+                     texts.front().ends_with(gap_notice), "the reset notice is first");
 }
 
 TEST_F(ReceiptTest, ReceiptPortAvoidsConfiguredPorts) {

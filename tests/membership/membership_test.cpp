@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "core/membership/gateway_groups.h"
+#include "known_issues/expected_failure.h"
 #include "membership/test_gateways.h"
 
 namespace mpdgram::membership {
@@ -192,6 +193,16 @@ TEST_F(MembershipTest, GatewayAcceptsOnlySuccessorsThatRobotsAccept) {
               HasSubstr("would revoke nothing"));
   EXPECT_FALSE((FleetIdentity{{PublicKey{}}}.validate()));
   EXPECT_FALSE((FleetIdentity{{get_authority_key(0), get_authority_key(0)}}.validate()));
+}
+
+TEST_F(MembershipTest, GatewayAcceptsRevocationOfAuthorityThatItNoLongerHas) {
+  GatewayList list = make_list(2, {make_gateway(0)});
+  list.revoked_authority = get_authority_key(0);
+  const FleetIdentity fleet{{get_authority_key(1)}};
+  const SignedList signed_list = sign_test_list(list, 1);
+  ASSERT_TRUE(fleet.check_list(signed_list));
+  expect_known_issue("A gateway needs a revoked authority in its settings",
+                     fleet.check_successor(signed_list, {}).has_value(), "the list is refused");
 }
 
 TEST_F(MembershipTest, PlacementSurvivesRestart) {

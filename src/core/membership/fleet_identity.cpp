@@ -67,10 +67,11 @@ Result<void> FleetIdentity::check_successor(const SignedList& list,
     const std::size_t rank = get_rank({list.id.revoked_authority});
     const std::size_t previous_rank = get_rank({previous_id.revoked_authority});
     if (list.content.revoked_authority && rank == 0) {
-      return make_error(ErrorCode::invalid_key,
-                        "the revoked-authority {} is not a configured authority (--authority), so "
-                        "the line would revoke nothing",
-                        to_string(*list.content.revoked_authority));
+      return make_error(
+          ErrorCode::invalid_key,
+          "the revoked-authority {} is not a configured authority (--authority), so "
+          "the line would revoke nothing; correct it, or keep that key in the settings",
+          to_string(*list.content.revoked_authority));
     }
     if (rank < previous_rank) {
       return make_error("the list lacks the line \"revoked-authority {}\" of its predecessor",

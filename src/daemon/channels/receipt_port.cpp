@@ -54,6 +54,14 @@ bool ReceiptPort::read_receipts() {
   return !has_more;
 }
 
+bool ReceiptPort::is_receipt(std::span<const std::byte> datagram) const {
+  bool has_secret = false;
+  receipts::decode_receipt(datagram, [&](receipts::ReceiptType /*type*/, const auto& token) {
+    has_secret |= wire::ByteReader{token}.read_integer<std::uint32_t>() == secret_;
+  });
+  return has_secret;
+}
+
 std::uint32_t ReceiptPort::add_tracker(ReceiptTracker& tracker) {
   while (!trackers_.try_emplace(++next_tracker_id_, &tracker).second) {
   }

@@ -24,6 +24,8 @@ class ReceiptPort {
   [[nodiscard]] Result<void> open_socket(absl::FunctionRef<bool(std::uint16_t)> is_reserved);
   /// Passes the waiting receipts to their trackers. Returns false if more may be waiting.
   bool read_receipts();
+  /// Returns true if `datagram` is a receipt with a token of this port.
+  [[nodiscard]] bool is_receipt(std::span<const std::byte> datagram) const;
 
   /// Returns the identifier of `tracker`, which must be removed before its destruction.
   [[nodiscard]] std::uint32_t add_tracker(ReceiptTracker& tracker);

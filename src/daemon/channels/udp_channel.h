@@ -56,6 +56,7 @@ class UdpChannel {
   std::uint64_t receive_drop_count_ = 0;
   TimePoint receive_time_ = kDistantPast;  ///< Of the latest datagram from the destination.
   SocketAddress logged_source_;
+  bool has_logged_receipt_ = false;
 };
 
 }  // namespace mpdgram::daemon
