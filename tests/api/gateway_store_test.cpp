@@ -156,6 +156,12 @@ TEST_P(OperatorStoreTest, ListOfAnotherConfigurationDoesNotEndRevocation) {
   EXPECT_EQ(get_state({0, 3}, 3), MembershipState::retired);
 }
 
+TEST_P(OperatorStoreTest, ListFromBeforeRevocationDoesNotEndItForOtherConfigurations) {
+  learn_list({0, 4}, 50, {0, 1, 4});
+  learn_list({0, 1}, 3, {0, 1}, {4});
+  EXPECT_EQ(get_state({1, 4}, 4), MembershipState::retired);
+}
+
 TEST_P(OperatorStoreTest, RevocationOfDamagedFileEndsOnlyWithNewerList) {
   learn_list({0, 4}, 1, {0, 3, 4});
   std::ofstream{get_path(), std::ios::app} << "damage";

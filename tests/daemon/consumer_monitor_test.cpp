@@ -216,11 +216,13 @@ TEST_F(ConsumerMonitorTest, ApplicationThatPollsIsReadyForEveryWorkerUntilItStop
   EXPECT_FALSE(run_application(false));
 }
 
-class ClosedPortTest : public ChannelFixture, public testing::WithParamInterface<bool> {};
+class ClosedPortTest : public ChannelFixture,
+                       public testing::WithParamInterface<std::tuple<bool, bool>> {};
 
 TEST_P(ClosedPortTest, DatagramsAreGapsUntilApplicationReturns) {
-  config.listen = make_address("127.0.0.1", 5000);
-  config.has_receipts = GetParam();
+  const auto [has_listen, has_receipts] = GetParam();
+  config.listen = has_listen ? std::optional{make_address("127.0.0.1", 5000)} : std::nullopt;
+  config.has_receipts = has_receipts;
   open_channel();
   network.applications.clear();
   for (int index = 0; index < 4; ++index) {
@@ -236,7 +238,8 @@ TEST_P(ClosedPortTest, DatagramsAreGapsUntilApplicationReturns) {
   EXPECT_THAT(read_texts(), ElementsAre(HasSubstr("resumed")));
 }
 
-INSTANTIATE_TEST_SUITE_P(WithAndWithoutReceipts, ClosedPortTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(ListenAndReceipts, ClosedPortTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_F(ConsumerMonitorTest, IcmpErrorsOfAnotherHostDecideNoOutcomeButReachEveryWorker) {
   config.forward = kRemoteAddress;

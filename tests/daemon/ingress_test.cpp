@@ -67,7 +67,12 @@ TEST_F(IngressTest, ReadLimitDoesNotSplitFrame) {
   EXPECT_EQ(batch_size, 10);
 }
 
-TEST_F(IngressTest, SecondSenderGetsChannelOnlyAfterFirstHasExited) {
+class SecondSenderTest : public ChannelFixture, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutUdpDiag, SecondSenderTest, testing::Bool());
+
+TEST_P(SecondSenderTest, GetsChannelOnlyAfterFirstHasExited) {
+  network.has_udp_diag = GetParam();
   config.forward.reset();
   config.listen = make_address("127.0.0.1", 5000);
   open_workers();

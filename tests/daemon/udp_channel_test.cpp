@@ -65,6 +65,20 @@ TEST_F(UdpChannelTest, BatchTakesOneCallAndEachDatagramHasHeader) {
   EXPECT_EQ(network.send_call_count, 1);
 }
 
+TEST_F(UdpChannelTest, BatchBeyondOneSendCallArrivesInOrder) {
+  open_channel();
+  std::vector<std::string> texts{"aa", "bb", "c", "d", "eee", "", "f"};
+  for (std::size_t index = 0; index <= io::kMaxSegmentCount; ++index) {
+    texts.emplace_back(kMaxPayloadSize, static_cast<char>('a' + index));
+  }
+  for (const std::string& text : texts) {
+    append_datagram(text);
+  }
+  run_for(1ms);
+  EXPECT_EQ(read_texts(), texts);
+  EXPECT_THAT(dispositions, Each(forwarded));
+}
+
 TEST_F(UdpChannelTest, PartlySentBatchIsUnknownAndNotSentAgain) {
   open_channel();
   network.next_send_error = ENOBUFS;
