@@ -37,7 +37,7 @@ class HistoryBuilder:
     """Each node has one application, whose launch identifier is the node's index."""
 
     def __init__(self) -> None:
-        self.history = History(PLAN, [], [], [], [], [], [], [], [], [], [], [], set(), set(),
+        self.history = History(PLAN, [], [], [], [], [], [], [], [], [], [], [], [], set(), set(),
                                SHUTDOWN_TIME)
         self._epochs = itertools.count(100)
         self._payload_ids = itertools.count(1000)
@@ -53,6 +53,10 @@ class HistoryBuilder:
         self.history.events.append(records.ConnectionEvent(
             node, connection.robot, connection.epoch, NODES[node].index, peer, kind, time,
             is_planned_move))
+
+    def add_lease_event(self, robot: str, holder: str, time: float) -> None:
+        self.history.lease_events.append(
+            records.LeaseEvent(robot, robot, NODES[robot].index, holder, time - 0.01, time))
 
     def add_connection(self, robot: str, gateway: str, time: float) -> Connection:
         connection = Connection(robot, gateway, next(self._epochs))
@@ -129,7 +133,8 @@ class HistoryBuilder:
             has_faults = time > PLAN.fault_start_time
             self.add_datagram(connection, operator, time, COMMAND_CHANNEL,
                               is_lost=has_faults and index == 3, is_acknowledged=index != 5)
-            self.add_datagram(connection, LEASED_ROBOT, time, size=600 + index, operator=operator)
+            self.add_datagram(connection, connection.robot, time, size=600 + index,
+                              operator=operator)
             if index == 20:
                 self.add_datagram(connection, connection.gateway, time + 0.05, EXEMPT_CHANNEL)
 
@@ -172,6 +177,16 @@ def add_leased_robot(builder: HistoryBuilder) -> Connection:
     return second
 
 
+def add_switched_robot(builder: HistoryBuilder) -> Connection:
+    """A gateway's application commands the robot until its first lease."""
+    connection = builder.add_connection("switched-0", "gateway-3", 1)
+    builder.add_datagram(connection, "gateway-3", 86.8, COMMAND_CHANNEL)
+    builder.add_lease_event("switched-0", "station-1", 87)
+    builder.add_takeover(connection, "station-1", 87, 90)
+    builder.add_lease_event("switched-0", "", 90)
+    return connection
+
+
 def build_history() -> History:
     builder = HistoryBuilder()
     connections = [add_moving_robot(builder), *(
@@ -183,7 +198,7 @@ def build_history() -> History:
     for connection in connections:
         builder.add_traffic(connection, 87, 88)
         builder.add_datagram(connection, connection.robot, 110.9, is_lost=True)
-    for connection in *connections, add_leased_robot(builder):
+    for connection in *connections, add_leased_robot(builder), add_switched_robot(builder):
         builder.add_resets(connection, SHUTDOWN_TIME + 0.1)
     for node in NODES:
         builder.add_exit(node, "SIGTERM", 0, SHUTDOWN_TIME + 0.2)

@@ -12,7 +12,7 @@ from typing import Any
 from . import (control_checks, delivery_checks, move_checks, outcome_checks, receipt_checks,
                relay_checks, timing_checks)
 from .history import History, is_operator
-from .log_reader import DELIVERED, FORWARDED
+from .log_reader import DELIVERED, FORWARDED, RelayedDatagram
 from .plan import LEASED_ROBOT, SUPERVISOR
 
 Mutation = Callable[[History], History]
@@ -29,11 +29,13 @@ def remove_records(list_name: str, is_removed: Callable[[Any], object]) -> Mutat
         record for record in getattr(history, list_name) if not is_removed(record)]})
 
 
-def change_field(list_name: str, field: str, get_value: Callable[[Any], object]) -> Mutation:
-    """Return a mutation that sets `field` of every seventh record to `get_value(record)`."""
+def change_field(list_name: str, field: str, get_value: Callable[[Any], object],
+                 step: int = 7) -> Mutation:
+    """Return a mutation that sets `field` of one in `step` records to `get_value(record)`."""
     def mutate_history(history: History) -> History:
         records = list(getattr(history, list_name))
-        records[::7] = [record._replace(**{field: get_value(record)}) for record in records[::7]]
+        records[::step] = [record._replace(**{field: get_value(record)})
+                           for record in records[::step]]
         return replace(history, **{list_name: records})
     return mutate_history
 
@@ -87,6 +89,12 @@ def merge_operator_processes(history: History) -> History:
         record for record in history.exits if record.signal or not is_operator(record.node)])
 
 
+def end_leases_early(history: History) -> History:
+    return replace(history, lease_events=[
+        event if event.holder else event._replace(time=event.time - 1)
+        for event in history.lease_events])
+
+
 def lose_relayed_datagrams_silently(history: History) -> History:
     return replace(history, gaps=[], deliveries=[
         delivery for delivery in history.deliveries if delivery.sequence % 20 != 0])
@@ -105,7 +113,8 @@ def deny_relayed_datagrams(history: History) -> History:
                  if stream.robot == LEASED_ROBOT and stream.is_uplink]
     return replace(
         history, resolutions=dict.fromkeys(positions, "not_delivered"),
-        relayed_datagrams={(stream.epoch, sequence) for stream, sequence in positions},
+        relayed_datagrams={RelayedDatagram(stream.robot, stream.epoch, sequence)
+                           for stream, sequence in positions},
         packets=[packet for packet in history.packets if packet.end > MAX_LEASE_MESSAGE_SIZE])
 
 
@@ -136,6 +145,9 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
         remove_records("deliveries", lambda delivery: delivery.node == "robot-0"),
     control_checks.check_lease_is_exclusive: ignore_supervisor_after_restart,
     control_checks.check_preemption_is_final: merge_operator_processes,
+    control_checks.check_nothing_precedes_grant:
+        change_field("send_results", "capture_time", lambda item: item.capture_time - 1, step=1),
+    control_checks.check_commands_match_lease_events: end_leases_early,
     control_checks.check_exempt_channel_is_open:
         remove_records("deliveries", lambda delivery: delivery.sender.startswith("gateway")),
     control_checks.check_planned_move_flag:
@@ -187,7 +199,7 @@ TIMING_CHECKS: dict[Callable[[History], timing_checks.Measurement], Mutation] = 
     move_checks.measure_takeover_misses_in_rolling_restart:
         remove_records("deliveries", lambda delivery: delivery.sequence % 50 == 0),
     move_checks.measure_unplanned_resets_in_rolling_restart:
-        change_field("events", "is_planned_move", lambda _: False),
+        change_field("events", "is_planned_move", lambda _: False, step=1),
     move_checks.measure_failover_delay_s:
         remove_records("deliveries", lambda delivery: delivery.sequence < 200),
     move_checks.measure_final_robots_per_gateway: move_robots_to_one_gateway,

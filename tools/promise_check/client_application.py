@@ -2,11 +2,13 @@
 
 import signal
 import threading
+import time
 
 import mpdgram
 
 from .library_application import LibraryApplication
 from .plan import CHANNELS, GATEWAY_NAMES, Node, Plan, Role
+from .records import LeaseEvent
 
 
 class ClientApplication(LibraryApplication):
@@ -16,6 +18,9 @@ class ClientApplication(LibraryApplication):
         signal.signal(signal.SIGUSR1, lambda *_: self._kill_request.set())
 
     def _open_endpoint(self) -> mpdgram.Client:
+        if self._node.is_drivable:  # Until its first event, a client knows of no lease.
+            self._recorder.write_record(LeaseEvent(
+                self._node.name, self._node.name, self._launch_id, "", time.time(), time.time()))
         return mpdgram.open_client(mpdgram.ClientConfig(
             socket_path=f"state/{self._node.name}/client.sock", channels=list(CHANNELS),
             allows_absent_daemon=True))

@@ -1,11 +1,12 @@
-"""Checks of whom the leased robot obeys, and of the flag that dead-man handlers rely on."""
+"""Checks of whom the drivable robots obey, and of the flag that dead-man handlers rely on."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import groupby, pairwise
 
-from .history import History, is_operator
-from .plan import EXEMPT_CHANNEL, LEASE_DURATION_S, LEASED_ROBOT, SUPERVISOR
+from .history import History, is_operator, is_supervisor
+from .plan import EXEMPT_CHANNEL, LEASE_DURATION_S, NODES
 from .records import Delivery
 
 REQUEST_INTERVAL_S = 0.1
@@ -14,60 +15,113 @@ MIN_REMAINING_LEASE_S = LEASE_DURATION_S - REQUEST_LIFETIME_S
 # If commands have arrived in this many request intervals, then so has a request.
 MIN_ACTIVE_INTERVAL_COUNT = 10
 
-
-def list_commands(history: History) -> list[Delivery]:
-    """Omit what the gateways' applications may send during a lease."""
-    return [delivery for delivery in history.deliveries if delivery.node == LEASED_ROBOT
-            and (is_operator(delivery.sender) or delivery.channel != EXEMPT_CHANNEL)]
+Run = list[Delivery]  # Consecutive commands of one sender at one robot.
 
 
-def was_renewed(commands: list[Delivery], time: float) -> bool:
-    """Return whether the sender of `commands` has renewed its lease until after `time`."""
-    return len({command.time // REQUEST_INTERVAL_S for command in commands
-                if 0 < time - command.time < MIN_REMAINING_LEASE_S}) >= MIN_ACTIVE_INTERVAL_COUNT
+def group_runs(history: History) -> dict[str, list[Run]]:
+    """Return the runs by robot. Omit what the gateways' applications may send during a lease."""
+    commands = defaultdict(list)
+    for delivery in history.deliveries:
+        if NODES[delivery.node].is_drivable and (is_operator(delivery.sender)
+                                                 or delivery.channel != EXEMPT_CHANNEL):
+            commands[delivery.node].append(delivery)
+    return {robot: [list(run) for _, run in groupby(deliveries, lambda item: item.sender)]
+            for robot, deliveries in commands.items()}
+
+
+def was_renewed(history: History, run: Run, time: float) -> bool:
+    """Return whether the sender of `run` has renewed its lease until after `time`."""
+    return len({command.time // REQUEST_INTERVAL_S for command in run if command.time < time
+                and time - history.get_offer_time(command) < MIN_REMAINING_LEASE_S}
+               ) >= MIN_ACTIVE_INTERVAL_COUNT
+
+
+def can_have_been_released(history: History, run: Run, time: float) -> bool:
+    """Return whether the sender of `run`, or a supervisor after it, can have released by `time`."""
+    last = run[-1]
+    return any(fault.kind == "TERMINATE" and NODES[fault.node].robot_argument == last.robot
+               and (fault.node == last.sender or is_supervisor(fault.node))
+               and last.time - LEASE_DURATION_S < fault.start_time < time
+               for fault in history.faults)
 
 
 def check_lease_is_exclusive(history: History) -> Iterator[str]:
     """Only expiry, release or a supervisor ends a lease. A restart of the robot does not."""
-    runs = [list(run) for _, run in groupby(list_commands(history), lambda item: item.sender)]
-    previous_end_time = 0.0
-    for run, (command, *_) in pairwise(runs):
-        holder = run[0].sender
-        is_new = command.time - previous_end_time < MIN_REMAINING_LEASE_S
-        is_released = any(
-            fault.kind == "TERMINATE" and fault.node in (holder, SUPERVISOR)
-            and run[-1].time - LEASE_DURATION_S < fault.start_time < command.time
-            for fault in history.faults)
-        if (is_operator(holder) and command.sender != SUPERVISOR and not is_released
-                and (is_new or was_renewed(run, command.time))):
-            yield f"{command} arrived during the lease of {holder}"
-        previous_end_time = run[-1].time
+    for runs in group_runs(history).values():
+        min_grant_time = 0.0
+        for run, (command, *_) in pairwise(runs):
+            holder = run[0].sender
+            is_preemption = is_supervisor(command.sender) and not is_supervisor(holder)
+            if (is_operator(holder) and not is_preemption
+                    and not can_have_been_released(history, run, command.time)
+                    and (command.time - min_grant_time < MIN_REMAINING_LEASE_S
+                         or was_renewed(history, run, command.time))):
+                yield f"{command} arrived during the lease of {holder}"
+            min_grant_time = history.get_offer_time(run[-1])
+
+
+def can_be_new_takeover(history: History, previous: Delivery, command: Delivery) -> bool:
+    """Return whether the sender of two commands can have requested the lease between them."""
+    return history.find_exit(command.sender, history.get_offer_time(previous)).time <= command.time
 
 
 def check_preemption_is_final(history: History) -> Iterator[str]:
-    """An operator's process never drives again after another one has driven."""
-    launch_ids: list[int] = []
-    for command in list_commands(history):
-        offer = history.offers_by_payload.get(command.payload_id)
-        if not offer or not is_operator(command.sender):
-            continue
-        # Either of two processes may have sent a command that was offered around an exit.
-        launch_id = history.find_exit(command.sender, offer.time).launch_id
-        if (launch_id == history.find_exit(command.sender, command.time).launch_id
-                and launch_ids[-1:] != [launch_id]):
-            if launch_id in launch_ids:
-                yield f"{command} follows the commands of launch {launch_ids[-1]}"
-            launch_ids.append(launch_id)
+    """A takeover never continues after another operator has driven."""
+    for runs in group_runs(history).values():
+        last_commands: dict[str, Delivery] = {}
+        commands = (command for run in runs for command in run if is_operator(command.sender))
+        for previous, command in pairwise(commands):
+            last_commands[previous.sender] = previous
+            last = last_commands.get(command.sender, previous)
+            if last is not previous and not can_be_new_takeover(history, last, command):
+                yield f"{command} continues a takeover after {previous}"
+
+
+def check_nothing_precedes_grant(history: History) -> Iterator[str]:
+    """A UDP application's first command was sent after the last one of the previous sender."""
+    # A supervisor's commands follow its request without waiting for the grant.
+    for runs in group_runs(history).values():
+        last_command = None
+        for previous_run, run in pairwise(runs):
+            if is_operator(previous_run[0].sender):
+                last_command = previous_run[-1]
+            operator = run[0].sender
+            is_renewal = (last_command and last_command.sender == operator
+                          and not can_be_new_takeover(history, last_command, run[0]))
+            if (is_operator(operator) and NODES[operator].has_udp_channels()
+                    and not is_supervisor(operator) and not is_renewal):
+                min_grant_time = history.get_offer_time(previous_run[-1])
+                yield from (f"{command} was sent before {previous_run[-1]}" for command in run
+                            if history.get_send_end_time(command) < min_grant_time)
+
+
+def check_commands_match_lease_events(history: History) -> Iterator[str]:
+    """A robot's client gets each command after its sender's grant, and before the lease's end."""
+    intervals = defaultdict(list)
+    holders = {node.name: ("", -math.inf) for node in NODES.values()
+               if node.is_drivable and node.has_client}
+    for event in history.lease_events:
+        if event.node in holders:
+            holder, start_time = holders[event.node]
+            intervals[event.node, holder].append((start_time, event.time))
+            holders[event.node] = (event.holder, event.earliest_time)
+    for robot, (holder, start_time) in holders.items():
+        intervals[robot, holder].append((start_time, math.inf))
+    for robot, runs in group_runs(history).items():
+        for command in (command for run in runs for command in run if robot in holders):
+            holder = command.sender if is_operator(command.sender) else ""
+            if not any(start_time <= command.time <= end_time
+                       for start_time, end_time in intervals[robot, holder]):
+                yield f"{command} arrived while the holder was not {holder!r}"
 
 
 def check_exempt_channel_is_open(history: History) -> Iterator[str]:
     """Some datagram of a gateway's application arrives while an operator provably has the lease."""
-    runs = [list(run) for _, run in groupby(list_commands(history), lambda item: item.sender)]
+    runs = group_runs(history)
     if not any(is_operator(run[0].sender) and run[0].time < delivery.time < run[-1].time
-               and was_renewed(run, delivery.time)
-               for delivery in history.deliveries
-               if delivery.node == LEASED_ROBOT and not is_operator(delivery.sender)
-               for run in runs):
+               and was_renewed(history, run, delivery.time)
+               for delivery in history.deliveries if not is_operator(delivery.sender)
+               for run in runs.get(delivery.node, ())):
         yield f"no datagram on channel {EXEMPT_CHANNEL} arrived during a lease"
 
 

@@ -5,8 +5,8 @@ import subprocess
 from pathlib import Path
 
 from .gateway_list import AUTHORITY_PATH, LIST_PATH
-from .plan import (CHANNELS, EXEMPT_CHANNEL, LEASED_ROBOT, NODES, PATH_COUNT, SUPERVISOR,
-                   ApplicationKind, Node, Role, format_address, list_gateways, list_nodes)
+from .plan import (CHANNELS, EXEMPT_CHANNEL, NODES, PATH_COUNT, ApplicationKind, Node, Role,
+                   format_address, list_gateways, list_nodes)
 
 
 def create_keys(binary: Path) -> None:
@@ -19,8 +19,7 @@ def create_keys(binary: Path) -> None:
 
 
 def format_peer_line(node: Node) -> str:
-    role = " supervisor" if node.name == SUPERVISOR else ""
-    return f"{node.name} {node.read_public_key()}{role}\n"
+    return f"{node.name} {node.read_public_key()} {node.permission.value}\n"
 
 
 def make_daemon_arguments(node: Node, kind: ApplicationKind) -> list[str]:
@@ -34,14 +33,14 @@ def make_daemon_arguments(node: Node, kind: ApplicationKind) -> list[str]:
         if kind != ApplicationKind.PLAIN_SOCKET:
             setting += ",receipts=true"
         arguments.append(setting)
-    if node.role == Role.GATEWAY or node.get_robot_name() == LEASED_ROBOT:
+    if node.role == Role.GATEWAY or node.has_takeovers():
         arguments.append(f"--authority={AUTHORITY_PATH.read_text()}")
     if node.role == Role.GATEWAY:
         return [*arguments, f"--listen={format_address(node.get_listen_address())}",
                 "--robots=robots.txt", "--operators=operators.txt", f"--gateways={LIST_PATH}",
                 f"--workers={min(node.index - 1, 2)}"]
-    if node.role == Role.OPERATOR:
-        arguments[1:1] = [LEASED_ROBOT, "--timeout-s=86400"]
+    if node.robot_argument:
+        arguments[1:1] = [node.robot_argument, "--timeout-s=86400"]
     return [*arguments, f"--config={write_path_config(node)}"]
 
 
@@ -50,7 +49,7 @@ def write_path_config(node: Node) -> Path:
     addresses = [f"{gateway.read_public_key()}@{format_address(gateway.get_listen_address())}"
                  for gateway in gateways]
     text = f"gateway = {json.dumps(addresses)}\n"
-    if node.name == LEASED_ROBOT:
+    if node.is_drivable:
         text += f"lease_exempt_channel = [{EXEMPT_CHANNEL}]\n"
     for index in range(PATH_COUNT):
         relays = [format_address(node.get_relay_address(gateway, index)) for gateway in gateways]

@@ -5,8 +5,8 @@ from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import replace
 
-from .history import History, Position, get_incoming_stream, is_operator
-from .plan import CHANNELS, GATEWAY_NAMES, LEASED_ROBOT, NODES, ApplicationKind, Role, list_nodes
+from .history import History, Position, get_incoming_stream, has_takeovers, is_operator
+from .plan import CHANNELS, GATEWAY_NAMES, NODES, ApplicationKind, Role, list_nodes
 from .records import Delivery, Gap
 from .workload import MAX_UDP_PAYLOAD_SIZE
 
@@ -19,7 +19,7 @@ def find_repetitions(keys: Iterable[Hashable]) -> Iterator[str]:
 
 
 def check_no_duplicate(history: History) -> Iterator[str]:
-    return find_repetitions((delivery.payload_id, is_operator(delivery.node))
+    return find_repetitions((delivery.payload_id, is_operator(delivery.node) and delivery.node)
                             for delivery in history.deliveries)
 
 
@@ -43,7 +43,7 @@ def check_sender_and_recipient(history: History) -> Iterator[str]:
         offer = history.offers_by_payload.get(delivery.payload_id)
         # The one peer of a robot's client is the current gateway, which need not be the sender.
         is_robot_client = delivery.node == delivery.robot and NODES[delivery.node].has_client
-        senders = GATEWAY_NAMES.values() if is_robot_client else [delivery.sender]
+        senders = [delivery.sender, *(GATEWAY_NAMES.values() if is_robot_client else ())]
         if offer and (offer.node not in senders or offer.robot != delivery.robot):
             yield f"{offer} arrived as {delivery}"
 
@@ -127,8 +127,7 @@ def check_gaps_are_complete(history: History) -> Iterator[str]:
     positions = history.read_positions | history.gaps_by_position.keys()
     resets = history.get_events("reset")
     for stream, sequence in positions:
-        # Lease messages use sequence numbers that no application sees.
-        if (stream in resets and stream.robot != LEASED_ROBOT and sequence > 0
+        if (stream in resets and not has_takeovers(stream.robot) and sequence > 0
                 and (stream, sequence - 1) not in positions):
             record = (history.deliveries_by_position.get((stream, sequence))
                       or history.gaps_by_position.get((stream, sequence)))
@@ -143,7 +142,7 @@ def list_missing_gaps(history: History, end_time: float) -> Iterator[Position]:
         stream for stream, event in history.get_events("connected").items()
         if (resets.get(stream) or history.find_exit(event.node, event.time)).time >= end_time}
     for position in history.transmitted_positions - history.read_positions:
-        if position[0] in streams and position[0].robot != LEASED_ROBOT:
+        if position[0] in streams and not has_takeovers(position[0].robot):
             gap = history.gaps_by_position.get(position)
             if not gap or gap.time >= end_time:
                 yield position
@@ -169,7 +168,7 @@ def find_idle_flows(deliveries: Iterable[Delivery]) -> dict[tuple[str, Role, Rol
                     for delivery in deliveries}
     flows = []
     for robot in list_nodes(Role.ROBOT):
-        peer_role = Role.OPERATOR if robot.name == LEASED_ROBOT else Role.GATEWAY
+        peer_role = Role.OPERATOR if robot.is_drivable else Role.GATEWAY
         flows += [(robot.name, Role.ROBOT, peer_role), (robot.name, peer_role, Role.ROBOT)]
     return {flow: flow not in active_flows for flow in flows}
 

@@ -1,4 +1,4 @@
-"""The signed list of the gateways that the leased robot and its operators use."""
+"""The signed list of the gateways that the drivable robots and their operators use."""
 
 import subprocess
 import threading
@@ -27,7 +27,7 @@ class GatewayList:
             for gateway in list_gateways(NODES[LEASED_ROBOT]):
                 key, address = gateway.read_public_key(), gateway.get_listen_address()
                 lines.append(f"revoked {key}\n" if gateway == revoked_gateway
-                             else f"{key}@{format_address(address)}\n")
+                             else f"{key}@{format_address(address)} zone={gateway.zone}\n")
             draft_path = LIST_PATH.with_suffix(".new")
             draft_path.write_text("".join(lines))
             subprocess.run([self._binary, "sign", "--key=authority.key", draft_path], check=True,

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from . import log_reader, records
-from .plan import LEASED_ROBOT, NODES, Plan, Role
+from .plan import NODES, Permission, Plan, Role
 
 
 class Stream(NamedTuple):
@@ -39,6 +39,15 @@ def is_operator(node: str) -> bool:
     return NODES[node].role == Role.OPERATOR
 
 
+def is_supervisor(node: str) -> bool:
+    return NODES[node].permission == Permission.SUPERVISOR
+
+
+def has_takeovers(node: str) -> bool:
+    """Its lease messages use sequence numbers that no application sees. `node` may be a key."""
+    return node not in NODES or NODES[node].has_takeovers()
+
+
 def sees_whole_connections(node: str) -> bool:
     """An operator or a local client can attach and detach during a robot's connection."""
     return not is_operator(node) and not NODES[node].has_client
@@ -55,13 +64,14 @@ class History:
     gaps: list[records.Gap]
     outcomes: list[records.Outcome]
     events: list[records.ConnectionEvent]
+    lease_events: list[records.LeaseEvent]
     packets: list[records.DataPacket]
     faults: list[records.AppliedFault]
     discards: list[records.Discard]
     exits: list[records.ProcessExit]
     client_kills: list[records.ClientKill]
     log_entries: set[log_reader.LogEntry]
-    relayed_datagrams: set[tuple[int, int]]  # Unconfirmed ones, by epoch and sequence number.
+    relayed_datagrams: set[log_reader.RelayedDatagram]
     shutdown_time: float
     reconcile_status: int = 0
     resolutions: dict[Position, str] = field(default_factory=dict)
@@ -115,8 +125,8 @@ class History:
 
     @cached_property
     def relayed_positions(self) -> set[Position]:
-        return {(Stream(LEASED_ROBOT, epoch, True), sequence)
-                for epoch, sequence in self.relayed_datagrams}
+        return {(Stream(robot, epoch, True), sequence)
+                for robot, epoch, sequence in self.relayed_datagrams}
 
     @cached_property
     def killed_launch_ids(self) -> set[int]:
@@ -135,6 +145,16 @@ class History:
 
     def find_send_result(self, outcome: records.Outcome) -> records.SendResult | None:
         return self.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
+
+    def get_offer_time(self, delivery: records.Delivery) -> float:
+        """Return a lower bound on the time at which any daemon had `delivery`."""
+        offer = self.offers_by_payload.get(delivery.payload_id)
+        return offer.time if offer else delivery.time
+
+    def get_send_end_time(self, delivery: records.Delivery) -> float:
+        """Return an upper bound on the capture time of `delivery`."""
+        result = self.results_by_payload.get(delivery.payload_id)
+        return result.capture_time if result else delivery.time
 
     def find_exit(self, node: str, time: float) -> records.ProcessExit:
         """Return the exit of the endpoint process that `node` ran at `time`."""
@@ -176,14 +196,24 @@ def add_resolutions(history: History, binary: Path) -> History:
                    command_resolutions=command_resolutions)
 
 
+def add_command_senders(deliveries: list[records.Delivery],
+                        offers: list[records.Offer]) -> list[records.Delivery]:
+    """A robot's client has only gateways as peers, so it cannot name a command's operator."""
+    senders = {offer.payload_id: offer.node for offer in offers if is_operator(offer.node)}
+    return [delivery._replace(sender=senders[delivery.payload_id])
+            if delivery.payload_id in senders and NODES[delivery.node].has_client
+            and NODES[delivery.node].is_drivable else delivery for delivery in deliveries]
+
+
 def load_history(plan: Plan) -> History:
     groups: dict[type, list[Any]] = defaultdict(list)
     for record in records.read_records():
         groups[type(record)].append(record)
     log_entries, relayed_datagrams = log_reader.read_logs(Path("state"))
     return History(
-        plan, groups[records.Offer], groups[records.SendResult], groups[records.Delivery],
-        groups[records.Gap], groups[records.Outcome], groups[records.ConnectionEvent],
+        plan, groups[records.Offer], groups[records.SendResult],
+        add_command_senders(groups[records.Delivery], groups[records.Offer]), groups[records.Gap],
+        groups[records.Outcome], groups[records.ConnectionEvent], groups[records.LeaseEvent],
         groups[records.DataPacket], groups[records.AppliedFault], groups[records.Discard],
         groups[records.ProcessExit], groups[records.ClientKill], log_entries, relayed_datagrams,
         min((shutdown.time for shutdown in groups[records.Shutdown]), default=math.inf))

@@ -77,7 +77,7 @@ class Injector:
                 raise ChildProcessError(f"the relay of {self._node.name} failed")
 
     def _apply_fault(self, fault: Fault) -> None:
-        if fault.kind in (FaultKind.PARTITION, FaultKind.SLOW_READER):
+        if fault.kind in (FaultKind.PARTITION, FaultKind.PACKET_LOSS, FaultKind.SLOW_READER):
             self._wait_until(fault.end_time)  # The relays and the application follow the plan.
         elif fault.kind == FaultKind.PAUSE:
             self._pause_process(self._endpoint, fault.end_time)

@@ -67,6 +67,7 @@ class LibraryApplication:
         self._workload = Workload(plan, node, launch_id, self._recorder)
         self._connections: set[tuple[str, int]] = set()
         self._next_read_time = 0.0
+        self._poll_end_time = time.time()
         self._termination = threading.Event()
         signal.signal(signal.SIGTERM, lambda *_: self._termination.set())
 
@@ -85,6 +86,7 @@ class LibraryApplication:
                 self._send_batch(batch)
             while event := self._endpoint.poll_event():
                 self._record_event(event)
+            self._poll_end_time = time.time()
         self._endpoint.close()
 
     def _open_endpoint(self) -> Endpoint:
@@ -167,6 +169,12 @@ class LibraryApplication:
                     *connection,
                     None if event.first_sequence is None else event.first_sequence + offset,
                     self._launch_id, event.first_send_id + offset, outcome, now))
+        elif isinstance(event, mpdgram.LeaseChange):
+            while self._read_datagram():
+                pass
+            self._recorder.write_record(records.LeaseEvent(
+                self._node.name, robot, self._launch_id, event.operator_name, self._poll_end_time,
+                time.time()))
         elif isinstance(event, (mpdgram.Connected, mpdgram.Reset, mpdgram.Writable)):
             kind = type(event).__name__.lower()
             self._recorder.write_record(records.ConnectionEvent(

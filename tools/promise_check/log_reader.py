@@ -14,6 +14,7 @@ FORWARDED = 0x40  # DELIVERED with this tag bit.
 IMPLIED_CONNECTION, IMPLIED_SEQUENCE, IMPLIED_SEND_ID = 0x08, 0x10, 0x20
 NAMES_CLIENT, LISTS_COUNTERS = 0x40, 0xC0
 KEY_SIZE = 32
+KEY_PREFIX_SIZE = 8
 
 
 class LoggedConnection(NamedTuple):
@@ -31,14 +32,22 @@ class LogEntry(NamedTuple):
     sequence: int
 
 
+class RelayedDatagram(NamedTuple):
+    """A robot's datagram that the operator has not confirmed to the gateway."""
+
+    robot: str
+    epoch: int
+    sequence: int
+
+
 def read_integer(stream: io.BytesIO) -> int:
     """Read an unsigned LEB128 integer."""
     byte = stream.read(1)[0]
     return byte if byte < 0x80 else byte & 0x7F | read_integer(stream) << 7
 
 
-def read_relayed_datagrams(stream: io.BytesIO) -> set[tuple[int, int]]:
-    """Read an event, and return the robot's epoch and sequence number of each that it relays."""
+def read_relayed_datagrams(stream: io.BytesIO) -> set[tuple[int, int, int]]:
+    """Read an event, and return the robot's key prefix, epoch and sequence number of each."""
     read_integer(stream)  # The kind.
     subject = stream.read(read_integer(stream))
     detail = stream.read(read_integer(stream))
@@ -46,8 +55,8 @@ def read_relayed_datagrams(stream: io.BytesIO) -> set[tuple[int, int]]:
     read_integer(stream)  # The age.
     if subject != b"relayed":
         return set()
-    _, epoch, first_sequence, *_ = map(int, detail.split())
-    return {(epoch, first_sequence + offset) for offset in range(count)}
+    key_prefix, epoch, first_sequence, *_ = map(int, detail.split())
+    return {(key_prefix, epoch, first_sequence + offset) for offset in range(count)}
 
 
 def read_frames(content: bytes) -> Iterator[bytes]:
@@ -66,7 +75,8 @@ class SegmentReader:
         self._content = path.read_bytes()
         self._node = node
         self._connections: dict[int, LoggedConnection] = {}
-        self.relayed_datagrams: set[tuple[int, int]] = set()
+        self.relayed_datagrams: set[tuple[int, int, int]] = set()
+        self.robots_by_key_prefix: dict[int, str] = {}
 
     def read_entries(self) -> Iterator[LogEntry]:
         for payload in read_frames(self._content):
@@ -105,16 +115,20 @@ class SegmentReader:
 
     def _read_connection(self, stream: io.BytesIO) -> LoggedConnection:
         connection_id, epoch = read_integer(stream), read_integer(stream)
-        stream.read(2 * KEY_SIZE)
+        key_prefix = int.from_bytes(stream.read(2 * KEY_SIZE)[:KEY_PREFIX_SIZE], "big")
         peer = stream.read(read_integer(stream)).decode()
         _, _, is_gateway, *_ = SEGMENT_HEADER.unpack_from(self._content)
         robot = peer if is_gateway else self._node
+        self.robots_by_key_prefix[key_prefix] = robot
         return LoggedConnection(self._node, robot, epoch, connection_id)
 
 
-def read_logs(state_root: Path) -> tuple[set[LogEntry], set[tuple[int, int]]]:
+def read_logs(state_root: Path) -> tuple[set[LogEntry], set[RelayedDatagram]]:
     """Return the entries and relayed datagrams of each `state_root`/NODE or NODE.SUFFIX."""
     readers = [SegmentReader(path, directory.stem) for directory in state_root.iterdir()
                for path in directory.glob("log/*.mlog")]
     entries = {entry for reader in readers for entry in reader.read_entries()}
-    return entries, {datagram for reader in readers for datagram in reader.relayed_datagrams}
+    robots = {key_prefix: robot for reader in readers
+              for key_prefix, robot in reader.robots_by_key_prefix.items()}
+    return entries, {RelayedDatagram(robots[key_prefix], epoch, sequence) for reader in readers
+                     for key_prefix, epoch, sequence in reader.relayed_datagrams}

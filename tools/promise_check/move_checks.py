@@ -3,7 +3,7 @@
 import math
 from collections import Counter, defaultdict
 
-from .history import History, is_operator
+from .history import History
 from .plan import CHANNELS, LEASED_ROBOT, NODES, Role, list_nodes
 from .timing_checks import Measurement, has_fast_feedback, measure_misses, measure_ratio
 
@@ -39,7 +39,7 @@ def measure_takeover_misses_in_rolling_restart(history: History) -> Measurement:
     plan = history.plan
     end_time = plan.crash_start_time - 0.2
     deliveries = [delivery for delivery in history.deliveries
-                  if delivery.node == LEASED_ROBOT or is_operator(delivery.node)]
+                  if delivery.robot == LEASED_ROBOT and NODES[delivery.node].role != Role.GATEWAY]
     senders = {delivery.sender for delivery in deliveries
                if plan.restart_start_time <= delivery.time < end_time
                and NODES[delivery.sender].role != Role.GATEWAY}

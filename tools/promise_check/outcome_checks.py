@@ -5,9 +5,9 @@ from collections.abc import Iterator
 
 from . import log_reader
 from .delivery_checks import find_repetitions
-from .history import (History, get_incoming_stream, get_outgoing_stream, is_operator,
-                      sees_whole_connections)
-from .plan import LEASED_ROBOT, NODES
+from .history import (History, get_incoming_stream, get_outgoing_stream, has_takeovers,
+                      is_operator, sees_whole_connections)
+from .plan import NODES
 
 
 def check_one_outcome(history: History) -> Iterator[str]:
@@ -25,16 +25,17 @@ def check_one_outcome(history: History) -> Iterator[str]:
 
 def check_acknowledged_was_received(history: History) -> Iterator[str]:
     """`delivered` means that the application got it, also behind a daemon or through a relay."""
-    deliveries = {delivery.payload_id: delivery for delivery in history.deliveries}
     for outcome in history.outcomes:
         if outcome.outcome != "delivered":
             continue
         result = history.find_send_result(outcome)
-        if not result or not (delivery := deliveries.get(result.payload_id)):
+        deliveries = history.deliveries_by_payload.get(result.payload_id, []) if result else []
+        if not deliveries:
             yield f"{outcome} has no delivery"
-        elif not is_operator(outcome.node) and (
-                (outcome.epoch, outcome.sequence) != (delivery.epoch, delivery.sequence)):
-            yield f"{outcome} names another position than {delivery}"
+        for delivery in deliveries:
+            if not is_operator(outcome.node) and not is_operator(delivery.node) and (
+                    (outcome.epoch, outcome.sequence) != (delivery.epoch, delivery.sequence)):
+                yield f"{outcome} names another position than {delivery}"
 
 
 def check_acknowledged_was_logged(history: History) -> Iterator[str]:
@@ -72,8 +73,7 @@ def check_log_is_accurate(history: History) -> Iterator[str]:
     for position in history.get_logged_positions(log_reader.GAP) & received:
         yield f"{position} was delivered, and logged as a gap"
     for stream, sequence in logged - received:
-        # Lease messages and relayed datagrams use sequence numbers that no application sees.
-        if stream.robot in NODES and NODES[stream.robot].get_robot_name() != LEASED_ROBOT:
+        if not has_takeovers(stream.robot):
             yield f"{stream}: {sequence} was logged, and not delivered"
 
 

@@ -1,6 +1,7 @@
 """The nodes, channels, addresses and process faults of a run. All follow from the seed."""
 
 import enum
+import itertools
 import random
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -27,6 +28,7 @@ CRASH_INTERVAL_S = 2.0
 RECOVERY_PHASE_S = 31.0
 IDLE_PHASE_S = 6.0
 PATH_DEATH_OFFSETS_S = (5.0, 10.0, 15.0)
+ZONE_FAULT_INTERVAL_S = 8.0
 
 
 class Channel(NamedTuple):
@@ -44,6 +46,14 @@ class Role(enum.Enum):
     GATEWAY = "gateway"
     ROBOT = "robot"
     OPERATOR = "operator"
+
+
+class Permission(enum.Enum):
+    """The value ends the key's line in the operators file."""
+
+    DEFAULT = ""
+    SUPERVISOR = "supervisor"
+    OBSERVER = "observer"
 
 
 class ApplicationKind(enum.Enum):
@@ -68,6 +78,11 @@ class FaultKind(enum.Enum):
     PAUSE_APPLICATION = enum.auto()
     KILL_CLIENT = enum.auto()
     REVOKE = enum.auto()  # In the signed gateway list, until a newer one reinstates the key.
+    PACKET_LOSS = enum.auto()  # On every path to a gateway.
+
+
+ZONE_FAULT_KINDS = (FaultKind.KILL, FaultKind.PARTITION, FaultKind.PAUSE, FaultKind.TERMINATE,
+                    FaultKind.PACKET_LOSS)
 
 
 class Fault(NamedTuple):
@@ -99,6 +114,14 @@ class Node:
     is_authorized: bool = True
     has_default_policy: bool = True
     has_client: bool = False
+    zone: str = ""
+    is_drivable: bool = False
+    permission: Permission = Permission.DEFAULT
+    robot_argument: str = ""  # Of `mpdgram operator`.
+
+    def has_takeovers(self) -> bool:
+        """Return whether this is an operator, or a robot that operators take over."""
+        return self.is_drivable or self.role == Role.OPERATOR
 
     def has_udp_channels(self) -> bool:
         return self.is_daemon and not self.has_client
@@ -107,7 +130,8 @@ class Node:
         is_applicable = {FaultKind.SLOW_READER: not self.has_udp_channels(),
                          FaultKind.PAUSE_APPLICATION: self.is_daemon,
                          FaultKind.KILL_CLIENT: self.has_client,
-                         FaultKind.REVOKE: self.is_daemon and self.role == Role.GATEWAY}
+                         FaultKind.REVOKE: self.is_daemon and self.role == Role.GATEWAY,
+                         FaultKind.PACKET_LOSS: False}
         return [kind for kind in FaultKind if is_applicable.get(kind, True)]
 
     def read_public_key(self) -> str:
@@ -115,7 +139,7 @@ class Node:
 
     def get_robot_name(self) -> str:
         """Return the robot whose traffic this robot or operator carries."""
-        return LEASED_ROBOT if self.role == Role.OPERATOR else self.name
+        return self.robot_argument if self.role == Role.OPERATOR else self.name
 
     def get_listen_address(self) -> Address:
         return HOST, 7000 + self.index
@@ -131,11 +155,11 @@ class Node:
 
 
 NODES = {node.name: node for node in (
-    Node(0, "gateway-0", Role.GATEWAY, False, 20),
-    Node(1, "gateway-1", Role.GATEWAY, False, 20, has_default_policy=False),
-    Node(2, "gateway-2", Role.GATEWAY, True, 20),
-    Node(3, "gateway-3", Role.GATEWAY, True, 20),
-    Node(4, "gateway-4", Role.GATEWAY, True, 20, has_client=True),
+    Node(0, "gateway-0", Role.GATEWAY, False, 20, zone="a"),
+    Node(1, "gateway-1", Role.GATEWAY, False, 20, has_default_policy=False, zone="b"),
+    Node(2, "gateway-2", Role.GATEWAY, True, 20, zone="a"),
+    Node(3, "gateway-3", Role.GATEWAY, True, 20, zone="a"),
+    Node(4, "gateway-4", Role.GATEWAY, True, 20, has_client=True, zone="b"),
     Node(5, "robot-0", Role.ROBOT, False, 250),
     Node(6, "robot-1", Role.ROBOT, False, 100),
     Node(7, "robot-2", Role.ROBOT, False, 30, has_default_policy=False),
@@ -146,11 +170,15 @@ NODES = {node.name: node for node in (
     Node(12, "robot-7", Role.ROBOT, True, 5),
     Node(13, "robot-8", Role.ROBOT, True, 100, has_client=True),
     Node(14, "robot-9", Role.ROBOT, True, 5, has_client=True),
-    Node(15, LEASED_ROBOT, Role.ROBOT, True, 30),
+    Node(15, LEASED_ROBOT, Role.ROBOT, True, 30, is_drivable=True),
     Node(16, "unauthorized", Role.ROBOT, False, 5, is_authorized=False),
-    Node(17, "operator-0", Role.OPERATOR, True, 20),
-    Node(18, "operator-1", Role.OPERATOR, True, 20, has_client=True),
-    Node(19, SUPERVISOR, Role.OPERATOR, True, 20),
+    Node(17, "operator-0", Role.OPERATOR, True, 20, robot_argument=LEASED_ROBOT),
+    Node(18, "operator-1", Role.OPERATOR, True, 20, has_client=True, robot_argument=LEASED_ROBOT),
+    Node(19, SUPERVISOR, Role.OPERATOR, True, 20, permission=Permission.SUPERVISOR,
+         robot_argument=LEASED_ROBOT),
+    Node(20, "switched-0", Role.ROBOT, True, 20, has_client=True, is_drivable=True),
+    Node(21, "station-0", Role.OPERATOR, True, 20, has_client=True, robot_argument="switched-0"),
+    Node(22, "station-1", Role.OPERATOR, True, 20, robot_argument="switched-0"),
 )}
 
 
@@ -162,7 +190,7 @@ def list_nodes(role: Role) -> list[Node]:
 def list_gateways(node: Node) -> list[Node]:
     """Return the gateways that `node` knows. A takeover needs gateways that are daemons."""
     return [gateway for gateway in list_nodes(Role.GATEWAY)
-            if gateway.is_daemon or node.get_robot_name() != LEASED_ROBOT]
+            if gateway.is_daemon or not node.has_takeovers()]
 
 
 def format_address(address: Address) -> str:
@@ -186,7 +214,9 @@ class Plan:
         self.fault_end_time = self.fault_start_time + fault_phase_s
         self.traffic_end_time = self.fault_end_time + RECOVERY_PHASE_S
         self.idle_end_time = self.traffic_end_time + IDLE_PHASE_S
-        self.faults = {name: list(self._draw_faults(node)) for name, node in NODES.items()}
+        self.zone_faults = list(self._draw_zone_faults())
+        self.faults = {name: sorted(self._draw_faults(node), key=lambda fault: fault.start_time)
+                       for name, node in NODES.items()}
         for name, faults in PREEMPTION_FAULTS.items():
             self.faults[name] += [
                 Fault(kind, self.fault_end_time + start_s, self.fault_end_time + end_s)
@@ -209,6 +239,19 @@ class Plan:
         return any(fault.kind == kind and fault.start_time <= time < fault.end_time
                    for fault in self.faults[node.name])
 
+    def _draw_zone_faults(self) -> Iterator[tuple[str, Fault]]:
+        """The zones take turns, after the faults that every run has."""
+        generator = self.make_generator("zones")
+        zones = sorted({gateway.zone for gateway in list_nodes(Role.GATEWAY)})
+        for index in itertools.count():
+            start_time = (self.fault_start_time + REVOCATION_DURATION_S
+                          + index * ZONE_FAULT_INTERVAL_S + generator.uniform(1, 2))
+            end_time = start_time + generator.choice((0.5, 2, 5)) * generator.uniform(0.5, 1)
+            if end_time >= self.fault_end_time:
+                return
+            yield (zones[index % len(zones)],
+                   Fault(generator.choice(ZONE_FAULT_KINDS), start_time, end_time))
+
     def _draw_faults(self, node: Node) -> Iterator[Fault]:
         generator = self.make_generator("faults", node.name)
         kinds = node.list_fault_kinds()
@@ -226,6 +269,8 @@ class Plan:
         if node.name == REVOKED_GATEWAY:
             end_time += REVOCATION_DURATION_S
             yield Fault(FaultKind.REVOKE, end_time - REVOCATION_DURATION_S, end_time)
+        zone_faults = [fault for zone, fault in self.zone_faults if zone == node.zone]
+        yield from zone_faults
         while True:
             start_time = end_time + generator.uniform(1, 12)
             # These span the deadline, the failover time and the connection timeout.
@@ -233,4 +278,8 @@ class Plan:
             end_time = start_time + duration_s * generator.uniform(0.3, 1.3)
             if end_time >= self.fault_end_time:
                 return
-            yield Fault(generator.choice(kinds), start_time, end_time)
+            if any(fault.start_time < end_time and start_time < fault.end_time
+                   for fault in zone_faults):
+                end_time = start_time
+            else:
+                yield Fault(generator.choice(kinds), start_time, end_time)

@@ -6,9 +6,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from .delivery_checks import CLOCK_TOLERANCE_S
-from .history import History, get_incoming_stream, get_outgoing_stream, is_operator
+from .history import History, get_incoming_stream, get_outgoing_stream, has_takeovers, is_operator
 from .log_reader import DELIVERED, FORWARDED
-from .plan import CHANNELS, LEASED_ROBOT, NODES, ApplicationKind
+from .plan import CHANNELS, ApplicationKind
 from .records import Delivery
 
 
@@ -64,8 +64,8 @@ def check_plain_socket_is_never_delivered(history: History) -> Iterator[str]:
         if (entry.kind == DELIVERED and not is_operator(node)
                 and history.plan.get_application_kind(node) == ApplicationKind.PLAIN_SOCKET):
             position = (get_incoming_stream(entry.connection), entry.sequence)
-            if ((robot in NODES and NODES[robot].get_robot_name() != LEASED_ROBOT)
-                    or (node == LEASED_ROBOT and position in history.deliveries_by_position)):
+            if not has_takeovers(robot) or (
+                    node == robot and position in history.deliveries_by_position):
                 yield f"{entry} confirms a read from a plain socket"
 
 

@@ -99,6 +99,17 @@ class ConnectionEvent(NamedTuple):
     is_planned_move: bool
 
 
+class LeaseEvent(NamedTuple):
+    """A client got it after `earliest_time`, and had read every earlier datagram by `time`."""
+
+    node: str
+    robot: str
+    launch_id: int
+    holder: str  # Empty if nobody holds the lease.
+    earliest_time: float
+    time: float
+
+
 class DataPacket(NamedTuple):
     """A packet with the bytes of a datagram from `offset` to `end`, as it entered a relay."""
 
@@ -141,8 +152,8 @@ class Shutdown(NamedTuple):
     time: float
 
 
-Record = (Offer | SendResult | Delivery | Gap | Outcome | ConnectionEvent | DataPacket
-          | AppliedFault | Discard | ProcessExit | ClientKill | Shutdown)
+Record = (Offer | SendResult | Delivery | Gap | Outcome | ConnectionEvent | LeaseEvent
+          | DataPacket | AppliedFault | Discard | ProcessExit | ClientKill | Shutdown)
 
 
 class Recorder:

@@ -16,6 +16,7 @@ PATH_DEATH_DURATION_S = 2
 # The last datagrams are lost, so only the sender's progress reports can reveal their gap.
 TAIL_LOSS_DURATION_S = 0.3
 MAX_REPLAY_DELAY_S = 8
+ZONE_LOSS_RATIO = 0.08
 
 DCCP_DATA_TYPE = 2
 CONNECTION_ID_BYTES = slice(18, 26)
@@ -95,7 +96,7 @@ class Relay:
         self._routes = [
             Route(gateway, index, open_socket(node.get_relay_address(gateway, index)),
                   [open_socket((HOST, node.get_relay_address(gateway, index)[1] + port_offset))
-                   for port_offset in (2000, 4000)])
+                   for port_offset in (4000, 8000)])
             for gateway in list_gateways(node) for index in range(PATH_COUNT)]
 
     def run_loop(self) -> None:
@@ -145,7 +146,9 @@ class Relay:
             self._recorder.write_record(parse_data_packet(packet, is_uplink))
             if now > self._plan.traffic_end_time - TAIL_LOSS_DURATION_S:
                 return
-        if self._is_blackholed(route, now):
+        if self._is_blackholed(route, now) or (
+                self._plan.has_fault(route.gateway, FaultKind.PACKET_LOSS, now)
+                and self._generator.random() < ZONE_LOSS_RATIO):
             return
         links = self._faulty_links if self._plan.is_fault_phase(now) else self._healthy_links
         link = links[route.path_index, is_uplink]

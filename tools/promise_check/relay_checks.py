@@ -1,4 +1,4 @@
-"""Safety checks of what passes between the leased robot and its operators."""
+"""Safety checks of what passes between the drivable robots and their operators."""
 
 import bisect
 import math
@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .history import History, Stream, is_operator
+from .history import History, Stream, get_outgoing_stream, is_operator
 from .plan import CHANNELS, LEASE_DURATION_S, LEASED_ROBOT, NODES
 from .receipt_checks import was_forwarded_in_time, was_read_in_time
 from .records import ConnectionEvent, Delivery, Gap, Offer, Outcome
@@ -96,7 +96,13 @@ def check_reconciled_commands(history: History) -> Iterator[str]:
 
 def check_reconciled_relayed_datagrams(history: History) -> Iterator[str]:
     """The row of an unconfirmed relayed datagram agrees with what the applications have read."""
-    # The robot's application gets no outcomes, so a packet's size and time identify its payload.
+    for outcome in history.outcomes:
+        result = history.find_send_result(outcome)
+        if result and outcome.sequence is not None and NODES[outcome.node].is_drivable:
+            resolution = history.resolutions.get((get_outgoing_stream(outcome), outcome.sequence))
+            if not is_resolution_true(history, result.payload_id, resolution):
+                yield f"{outcome} is falsely resolved as {resolution}"
+    # A UDP application gets no outcomes, so a packet's size and time identify its payload.
     # It passed the gateway's deadline check after each earlier datagram of its stream was offered.
     offers_by_size = defaultdict(list)
     for offer in history.offers:
@@ -129,15 +135,17 @@ def check_operator_event_order(history: History) -> Iterator[str]:
     records: list[ConnectionEvent | Gap | Outcome] = [
         *history.events, *history.gaps, *history.outcomes]
     open_epochs: dict[str, set[int]] = defaultdict(set)
+    latest_epochs: dict[str, int] = {}
     for record in sorted((record for record in records if record.epoch != 0
                           and is_operator(record.node) and NODES[record.node].has_client),
                          key=lambda record: record.time):
         epochs = open_epochs[record.node]
         if isinstance(record, ConnectionEvent) and record.kind == "connected":
             epochs.add(record.epoch)
+            latest_epochs[record.node] = record.epoch
         elif record.epoch not in epochs:
             yield f"{record} is outside its connection"
         elif isinstance(record, ConnectionEvent) and record.kind == "reset":
-            if record.is_planned_move and record.epoch == max(epochs):
+            if record.is_planned_move and record.epoch >= latest_epochs[record.node]:
                 yield f"{record} follows no newer connection"
             epochs.remove(record.epoch)
