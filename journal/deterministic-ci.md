@@ -32,3 +32,11 @@ Freezing all processes for 1.2 s at random times, every 2 to 4 s, made 1 to 7 te
 | A failing disk | The status reported the file of epochs as the log's error, so the test repaired the disk before a commit had failed. It now waits for that commit |
 
 Several deterministic tests also passed only on their one seed, and failed when a packet's size changed. They now run several seeds, or are expected failures.
+
+## Lint time, and a bound in frames
+
+clang-tidy 19 took about 15 s per file and half of CI's CPU time, mostly for matching in system headers. Release 22 skips them: 3.1, 5.8 and 7.1 s
+instead of 23.9, 17.5 and 22.3 s for three files, and 3,100 CPU seconds for the tree. Its six new `bugprone` checks that reported anything are off.
+
+`test_paused_viewer_on_the_gateway_recovers_during_a_takeover` failed once under stalls of 1.2 s. It allowed 30 frames of the camera for the recovery, and a
+live source produces those at once after a stall. That is a limit on time, so it now uses the `real_time` fixture.

@@ -3,10 +3,12 @@
 # Runs clang-format, clang-tidy, flake8, mypy and shellcheck, by default on the whole repository.
 # Paths are relative to the repository root. clang-tidy checks a header through the source files
 # that include it. LINT_JOBS sets the number of clang-tidy processes (default: one per core).
+# Needs micromamba, which installs clang-tidy into build-lint/environment.
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
 readonly build_directory=build-lint
+readonly environment=$PWD/$build_directory/environment
 files=$(git ls-files --cached --others --exclude-standard --error-unmatch -- "$@" |
   grep -vxFf <(git ls-files --deleted))
 exit_status=0
@@ -17,6 +19,12 @@ check_files() {
 }
 
 install_packages build gstreamer test lint
+if ! cmp --silent scripts/toolchains/lint.txt "$environment/packages.txt"; then
+  rm -rf "$environment"
+  micromamba create --quiet --yes --prefix "$environment" --channel conda-forge \
+    --file scripts/toolchains/lint.txt
+  cp scripts/toolchains/lint.txt "$environment/packages.txt"
+fi
 configure_build "$build_directory" -DCMAKE_BUILD_TYPE=Debug -DCMAKE_CXX_FLAGS= \
   -DMPDGRAM_BUILD_TESTS=ON -DMPDGRAM_BUILD_COMPARISONS=ON \
   -DMPDGRAM_BUILD_GSTREAMER=ON -DMPDGRAM_USE_UNITY_BUILD=OFF >/dev/null
@@ -29,5 +37,6 @@ check_files '\.sh$|^\.ci/run$|/(postinst|prerm|postrm)$' shellcheck --external-s
   --source-path=SCRIPTDIR
 # -fno-caret-diagnostics removes only the count of suppressed warnings in system headers.
 check_files '\.(c|cpp)$' --max-args=1 --max-procs="${LINT_JOBS:-$(get_job_count)}" \
-  nice clang-tidy-19 -p "$build_directory" --quiet --extra-arg=-fno-caret-diagnostics
+  nice "$environment/bin/clang-tidy" -p "$build_directory" --quiet \
+  --extra-arg=-fno-caret-diagnostics
 exit "$exit_status"

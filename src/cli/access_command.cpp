@@ -106,6 +106,7 @@ int release_lease(Client& client, const AccessOptions& options) {
 
 int start_observing(Client& client, const AccessOptions& options) {
   std::vector<Result<PeerId>> peers;
+  peers.reserve(options.robot_names.size());
   for (const std::string& name : options.robot_names) {
     peers.push_back(client.observe_robot(name));
   }

@@ -200,7 +200,7 @@ def test_viewer_on_the_gateway_gets_a_keyframe_during_a_takeover(fleet, pipeline
         pipelines.start_receiver(link.gateway).wait_for_frames()
 
 
-def test_paused_viewer_on_the_gateway_recovers_during_a_takeover(fleet, pipelines):
+def test_paused_viewer_on_the_gateway_recovers_during_a_takeover(fleet, pipelines, real_time):
     key, link = fleet.authorize_operator("alice"), fleet.start_link()
     sender = pipelines.start_sender(link.robot)
     operator = fleet.start_operator(key, "r1", link.gateways, "--timeout-s=30")
@@ -213,7 +213,8 @@ def test_paused_viewer_on_the_gateway_recovers_during_a_takeover(fleet, pipeline
     change_state(receiver, Gst.State.PLAYING)
 
     sender.wait_for_frames(30)
-    assert len(receiver.frames) > frame_count
+    real_time.check_condition(len(receiver.frames) > frame_count, "a frame within 30 frames")
+    wait_until(lambda: len(receiver.frames) > frame_count, "a frame arrives")
 
 
 def test_slow_viewer_on_the_gateway_costs_other_cameras_few_keyframes(fleet, pipelines):

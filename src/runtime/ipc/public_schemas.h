@@ -7,8 +7,7 @@
 namespace mpdgram {
 
 constexpr wire::EnumRange<RejectionReason> get_enum_range(RejectionReason /*value*/) {
-  return {.last = RejectionReason::duplicate_key,
-          .fallback = RejectionReason::unsupported_version};
+  return {.last = RejectionReason::duplicate_key, .fallback = RejectionReason::unsupported_version};
 }
 constexpr wire::EnumRange<Outcome> get_enum_range(Outcome /*value*/) {
   return {.last = Outcome::unknown, .fallback = Outcome::unknown};

@@ -49,9 +49,10 @@ class ClientConfig:
 class Client(Endpoint):
     """Uses the connections of a robot, gateway or operator daemon on the same host.
 
-    Only the client of a gateway needs the `peer` arguments. With an operator daemon that was started
-    without a robot, the default is the robot of the latest polled AccessChange with an active lease.
-    If the daemon ends, each connection has a Reset, and the client attaches again when it returns.
+    Only the client of a gateway needs the `peer` arguments. With an operator daemon that was
+    started without a robot, the default is the robot of the latest polled AccessChange with an
+    active lease. If the daemon ends, each connection has a Reset, and the client attaches again
+    when the daemon returns.
     """
 
     _is_usable_in_child = True
