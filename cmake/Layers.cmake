@@ -18,6 +18,7 @@ set(MPDGRAM_LIBRARY_LAYERS
   src/core/gateway/load
   src/core/gateway
   src/core/robot
+  src/core/station
   src/runtime/io
   src/runtime/ipc
   src/runtime/log

@@ -3,7 +3,6 @@
 // The test applications of a scenario with operators. They run the takeover logic of the daemons,
 // and are its takeover::Host.
 
-#include <functional>
 #include <memory>
 #include <vector>
 
@@ -14,13 +13,11 @@
 
 namespace mpdgram::application {
 
-/// What the workers of one gateway or operator process share. It must outlive their applications.
+/// What the workers of one gateway process share. It must outlive their applications.
 struct TakeoverProcess {
   scenario::ApplicationState application_state = scenario::ApplicationState::reading;
-  /// Of a gateway, by worker.
+  /// By worker.
   std::vector<std::vector<takeover::RelayMessage>> relay_queues;
-  /// Of an operator: creates the application for its next link.
-  std::function<std::unique_ptr<TestApplication>(api::InternalRobot&)> add_link;
 };
 
 /// `stored_grant` must outlive the processes of the robot's host.
@@ -30,9 +27,7 @@ struct TakeoverProcess {
 /// Must be called for the workers in the order of their indices.
 [[nodiscard]] std::unique_ptr<TestApplication> make_relay_application(
     const ApplicationContext& context, api::InternalGateway& gateway, TakeoverProcess& process);
-/// Returns the application of an operator's link to one gateway. The first one is the operator
-/// itself: it must be destroyed before the others and before all endpoints.
 [[nodiscard]] std::unique_ptr<TestApplication> make_operator_application(
-    const ApplicationContext& context, api::InternalRobot& link, TakeoverProcess& process);
+    const ApplicationContext& context, api::InternalStation& station);
 
 }  // namespace mpdgram::application

@@ -70,7 +70,7 @@ void SimulatedDriver::enqueue_packet(emulation::Packet& packet, bool is_paused) 
                        clock_.to_local_time(packet.time.time_since_epoch()), packet.bytes}};
   if (is_paused || conditions_.capacity_pps != emulation::kUnlimitedRate ||
       idle_time_ > shard_.now) {
-    const double buffer_size = process_.role == history::ProcessRole::robot
+    const double buffer_size = process_.role != history::ProcessRole::gateway
                                    ? driver::kPathReceiveBufferSize
                                    : driver::kWorkerReceiveBufferSize *
                                          std::min(conditions_.capacity_pps / kRealCapacityPps, 1.0);
@@ -152,17 +152,21 @@ bool SimulatedDriver::record_key_exchange(std::span<const std::byte> bytes) {
 }
 
 void SimulatedDriver::send_packet(const Transmit& transmit) {
-  const std::optional<emulation::Flow> flow =
-      process_.role == history::ProcessRole::robot
-          ? emulation::find_uplink_flow(process_.index, transmit.route)
-          : emulation::find_downlink_flow(process_.index, transmit.route);
+  const bool is_gateway = process_.role == history::ProcessRole::gateway;
+  std::optional<emulation::Flow> flow =
+      is_gateway ? emulation::find_downlink_flow(process_.index, transmit.route)
+                 : emulation::find_uplink_flow(process_.index, transmit.route);
+  if (flow && process_.role == history::ProcessRole::operator_station) {
+    flow->robot += flow->gateway;
+  }
   if (flow) {
     charge_processor(1);
     const auto bytes = std::span{shard_.packet_buffer}.first(transmit.size);
     if (conditions_.capacity_pps != emulation::kUnlimitedRate && record_key_exchange(bytes)) {
       charge_processor(to_seconds(kHandshakeDuration) * conditions_.capacity_pps);
     }
-    shard_.wire_tap.observe_packet(flow->robot, process_.role, bytes);
+    shard_.wire_tap.observe_packet(flow->robot,
+                                   is_gateway ? process_.role : history::ProcessRole::robot, bytes);
     if (!loss_stream_.draw_bernoulli(conditions_.loss_ratio.down)) {
       shard_.network.send(TimePoint{shard_.now}, *flow, bytes);
     }

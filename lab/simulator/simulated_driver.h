@@ -35,8 +35,9 @@ struct ShardContext final : application::TrueClock {
 class SimulatedDriver final : public driver::Driver {
  public:
   /// The referenced objects must outlive the driver. `robot` is `core`, or null for a gateway.
+  /// To the network, each link of an operator is a robot, and `process` has the first one's index.
   SimulatedDriver(history::ProcessId process, const SimulatedClock& clock,
-                  endpoint::EndpointCore& core, robot::RobotCore* robot, SimulatedDisk& disk,
+                  endpoint::EndpointCore& core, robot::InitiatorCore* robot, SimulatedDisk& disk,
                   ShardContext& shard)
       : process_(process), clock_(clock), core_(core), robot_(robot), disk_(disk), shard_(shard) {
     update_wall_clock();
@@ -80,7 +81,7 @@ class SimulatedDriver final : public driver::Driver {
   history::ProcessId process_;
   SimulatedClock clock_;
   endpoint::EndpointCore& core_;
-  robot::RobotCore* robot_;
+  robot::InitiatorCore* robot_;
   SimulatedDisk& disk_;
   ShardContext& shard_;
   bool is_connected_ = true;

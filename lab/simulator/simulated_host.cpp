@@ -137,9 +137,7 @@ void SimulatedHost::handle_arrival(emulation::Packet& packet) {
   if (workers_.empty()) {
     return;
   }
-  SimulatedWorker& worker = workers_[id_.role == history::ProcessRole::operator_station
-                                         ? packet.flow.gateway
-                                         : driver::select_worker(packet.bytes, workers_.size())];
+  SimulatedWorker& worker = workers_[driver::select_worker(packet.bytes, workers_.size())];
   if (worker.is_finished()) {
     return;
   }
@@ -250,7 +248,7 @@ void SimulatedHost::run_workers() {
 }
 
 void SimulatedHost::destroy_workers() {
-  for (; !workers_.empty(); workers_.pop_front()) {  // See make_operator_application.
+  for (; !workers_.empty(); workers_.pop_front()) {
     latest_epoch_ = std::max(latest_epoch_, workers_.front().get_latest_epoch());
   }
 }

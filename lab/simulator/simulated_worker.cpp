@@ -76,7 +76,7 @@ SimulatedWorker::SimulatedWorker(history::ProcessId id, const WorkerEnvironment&
   if (id.role == history::ProcessRole::robot) {
     open_robot(environment, clock);
   } else if (id.role == history::ProcessRole::operator_station) {
-    open_operator_link(environment, clock);
+    open_operator(environment, clock);
   } else {
     open_gateway(environment, clock);
   }
@@ -143,50 +143,56 @@ Epoch SimulatedWorker::get_latest_epoch() const {
 void SimulatedWorker::open_robot(const WorkerEnvironment& environment,
                                  const SimulatedClock& clock) {
   const scenario::Scenario& scenario = environment.fleet.scenario;
-  api::InternalRobot& robot =
-      open_client(environment, clock, {0, scenario.gateway_count}, environment.fleet.policy);
+  const TimePoint now = clock.to_local_time(environment.shard.now);
+  robot::RobotCore& core =
+      adopt_core(robot::make_robot_core(now, make_core_config(environment), random_), core_);
+  add_paths(environment, now, core);
+  auto robot = api::make_robot_adapter(core, *paths_, make_driver(environment, clock));
   const application::ApplicationContext context{scenario, id_, shard_, environment.recorder};
   application_ =
       scenario.has_operator(id_.index)
-          ? application::make_operated_robot_application(context, robot, environment.stored_grant)
-          : application::make_robot_application(context, robot);
+          ? application::make_operated_robot_application(context, *robot, environment.stored_grant)
+          : application::make_robot_application(context, *robot);
+  endpoint_ = std::move(robot);
 }
 
-void SimulatedWorker::open_operator_link(const WorkerEnvironment& environment,
-                                         const SimulatedClock& clock) {
-  const auto gateway = static_cast<std::uint32_t>(environment.worker_index);
-  api::InternalRobot& link = open_client(environment, clock, {gateway, gateway + 1},
-                                         takeover::make_lease_policy(environment.fleet.policy));
-  application_ = application::make_operator_application(
-      {environment.fleet.scenario, id_, shard_, environment.recorder}, link, environment.takeover);
-}
-
-api::InternalRobot& SimulatedWorker::open_client(const WorkerEnvironment& environment,
-                                                 const SimulatedClock& clock,
-                                                 scenario::RobotRange gateways,
-                                                 const TransportPolicy& policy) {
-  const scenario::Scenario& scenario = environment.fleet.scenario;
+void SimulatedWorker::open_operator(const WorkerEnvironment& environment,
+                                    const SimulatedClock& clock) {
   const TimePoint now = clock.to_local_time(environment.shard.now);
-  robot::RobotCoreConfig config{
-      .private_key = application::derive_test_key(scenario.seed, id_.role, id_.index),
-      .gateways = {environment.fleet.gateways.begin() + gateways.begin,
-                   environment.fleet.gateways.begin() + gateways.end},
-      .first_epoch = environment.first_epoch,
-      .policy = policy,
-      .membership = environment.membership,
-      .is_in_scope = [](const GatewayAddress& /*gateway*/) { return false; },
-      .instance = id_.incarnation};
+  robot::RobotCoreConfig config = make_core_config(environment);
+  config.policy = takeover::make_lease_policy(config.policy);
+  station::StationCore& core =
+      adopt_core(station::make_station_core(now, std::move(config), random_), core_);
+  add_paths(environment, now, core);
+  auto station = api::make_station_adapter(core, make_driver(environment, clock));
+  application_ = application::make_operator_application(
+      {environment.fleet.scenario, id_, shard_, environment.recorder}, *station);
+  endpoint_ = std::move(station);
+}
+
+robot::RobotCoreConfig SimulatedWorker::make_core_config(
+    const WorkerEnvironment& environment) const {
+  robot::RobotCoreConfig config{.private_key = application::derive_test_key(
+                                    environment.fleet.scenario.seed, id_.role, id_.index),
+                                .gateways = environment.fleet.gateways,
+                                .first_epoch = environment.first_epoch,
+                                .policy = environment.fleet.policy,
+                                .membership = environment.membership,
+                                .instance = id_.incarnation};
   // The core has every gateway from the start, so that a PeerId is the gateway's index. It uses
   // only those that the membership knows.
-  for (std::uint32_t gateway = gateways.begin; gateway < gateways.end; ++gateway) {
-    config.gateways[gateway - gateways.begin].name =
-        environment.fleet.get_list_entry(gateway).address;
+  for (std::uint32_t gateway = 0; gateway < config.gateways.size(); ++gateway) {
+    config.gateways[gateway].name = environment.fleet.get_list_entry(gateway).address;
   }
-  robot::RobotCore& core = adopt_core(robot::make_robot_core(now, config, random_), core_);
-  robot_core_ = &core;
+  return config;
+}
 
+void SimulatedWorker::add_paths(const WorkerEnvironment& environment, TimePoint now,
+                                robot::InitiatorCore& core) {
+  const scenario::Scenario& scenario = environment.fleet.scenario;
+  robot_core_ = &core;
   robot::LocalPath path;
-  for (std::uint32_t gateway = gateways.begin; gateway < gateways.end; ++gateway) {
+  for (std::uint32_t gateway = 0; gateway < scenario.gateway_count; ++gateway) {
     path.gateway_addresses.push_back({emulation::get_gateway_address(gateway)});
   }
   paths_.emplace(core);
@@ -196,11 +202,6 @@ api::InternalRobot& SimulatedWorker::open_client(const WorkerEnvironment& enviro
     path.is_metered = scenario.paths[settings.path].is_metered;
     paths_->set_path(now, static_cast<PathId>(settings.path), path);
   }
-
-  auto robot = api::make_robot_adapter(core, *paths_, make_driver(environment, clock));
-  api::InternalRobot& result = *robot;
-  endpoint_ = std::move(robot);
-  return result;
 }
 
 void SimulatedWorker::open_gateway(const WorkerEnvironment& environment,
@@ -234,11 +235,9 @@ void SimulatedWorker::open_gateway(const WorkerEnvironment& environment,
 std::unique_ptr<driver::Driver> SimulatedWorker::make_driver(const WorkerEnvironment& environment,
                                                              const SimulatedClock& clock) {
   core_->set_mechanisms(environment.fleet.mechanisms);
-  // To the network, an operator's link is a robot.
   const history::ProcessId network_id =
       id_.role == history::ProcessRole::operator_station
-          ? history::ProcessId{history::ProcessRole::robot,
-                               environment.fleet.get_client(id_, environment.worker_index)}
+          ? history::ProcessId{id_.role, environment.fleet.get_client(id_)}
           : id_;
   auto driver = std::make_unique<SimulatedDriver>(network_id, clock, *core_, robot_core_,
                                                   environment.disk, environment.shard);

@@ -17,18 +17,14 @@ struct FleetDefinition {
   FleetDefinition(const scenario::Scenario& simulated_scenario,
                   const TransportPolicy& transport_policy);
 
-  /// Returns the number of endpoints of a process with `role`. An operator has one per gateway.
+  /// Returns the number of endpoints of a process with `role`.
   [[nodiscard]] std::size_t get_worker_count(history::ProcessRole role) const {
-    if (role == history::ProcessRole::operator_station) {
-      return scenario.gateway_count;
-    }
     return role == history::ProcessRole::gateway ? scenario.gateway_worker_count.value_or(1) : 1;
   }
-  /// Returns the index in the network of a robot, or of an operator's link to `gateway`.
-  [[nodiscard]] std::uint32_t get_client(history::ProcessId id, std::uint32_t gateway = 0) const {
-    return id.role == history::ProcessRole::robot
-               ? id.index
-               : scenario.operators[id.index].clients.begin + gateway;
+  /// Returns the index in the network of a robot, or of an operator's link to the first gateway.
+  [[nodiscard]] std::uint32_t get_client(history::ProcessId id) const {
+    return id.role == history::ProcessRole::robot ? id.index
+                                                  : scenario.operators[id.index].clients.begin;
   }
 
   /// Returns the entry of `gateway` in a gateway list.
@@ -99,12 +95,10 @@ class SimulatedWorker {
 
  private:
   void open_robot(const WorkerEnvironment& environment, const SimulatedClock& clock);
-  void open_operator_link(const WorkerEnvironment& environment, const SimulatedClock& clock);
-  /// Opens the endpoint of a robot, or of an operator's link, which knows only `gateways`.
-  [[nodiscard]] api::InternalRobot& open_client(const WorkerEnvironment& environment,
-                                                const SimulatedClock& clock,
-                                                scenario::RobotRange gateways,
-                                                const TransportPolicy& policy);
+  void open_operator(const WorkerEnvironment& environment, const SimulatedClock& clock);
+  /// These two are for a robot or an operator.
+  [[nodiscard]] robot::RobotCoreConfig make_core_config(const WorkerEnvironment& environment) const;
+  void add_paths(const WorkerEnvironment& environment, TimePoint now, robot::InitiatorCore& core);
   void open_gateway(const WorkerEnvironment& environment, const SimulatedClock& clock);
   [[nodiscard]] std::unique_ptr<driver::Driver> make_driver(const WorkerEnvironment& environment,
                                                             const SimulatedClock& clock);
@@ -120,7 +114,7 @@ class SimulatedWorker {
   SeededRandomSource random_;
   std::unique_ptr<endpoint::EndpointCore> core_;
   gateway::GatewayCore* gateway_core_ = nullptr;
-  robot::RobotCore* robot_core_ = nullptr;
+  robot::InitiatorCore* robot_core_ = nullptr;
   std::optional<paths::PathRegistry> paths_;
   SimulatedDriver* driver_ = nullptr;  ///< Owned by `endpoint_`.
   std::unique_ptr<Endpoint> endpoint_;

@@ -1,1 +1,1 @@
-mpdgram_add_module(api DEPENDS mpdgram_driver)
+mpdgram_add_module(api DEPENDS mpdgram_driver mpdgram_station)

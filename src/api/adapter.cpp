@@ -12,7 +12,7 @@
 namespace mpdgram::api {
 namespace {
 
-/// Implements the Endpoint part of `Interface`, which is InternalRobot or InternalGateway.
+/// Implements the Endpoint part of `Interface`, which is one of the internal interfaces.
 template <typename Interface, typename Core>
 class EndpointAdapter : public Interface {
  public:
@@ -176,10 +176,6 @@ class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCor
     get_core().set_move_permitted(is_permitted);
     flush();
   }
-  void inherit_paths(const InternalRobot& previous) override {
-    get_core().inherit_paths(get_time(), dynamic_cast<const RobotAdapter&>(previous).get_core());
-    flush();
-  }
   [[nodiscard]] bool has_queued_datagrams() const override {
     return get_core().has_queued_datagrams();
   }
@@ -226,6 +222,41 @@ class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCor
 
  private:
   paths::PathRegistry& paths_;
+};
+
+class StationAdapter final : public EndpointAdapter<InternalStation, station::StationCore> {
+ public:
+  using EndpointAdapter::EndpointAdapter;
+
+  [[nodiscard]] std::size_t get_link_count() const override { return get_core().get_link_count(); }
+  [[nodiscard]] LinkId get_link_id(PeerId gateway) const override {
+    return get_core().get_link_id(gateway);
+  }
+  [[nodiscard]] LinkStatus get_link_status(LinkId link) const override {
+    return get_core().get_link_status(get_time(), link);
+  }
+  [[nodiscard]] std::string describe_network_fault() const override {
+    return get_driver().describe_network_fault();
+  }
+  SendResult send_batch(LinkId link, Batch batch, const SendOptions& options) override {
+    return flush_after(get_core().send_batch(prepare_send(), link, batch, options));
+  }
+  [[nodiscard]] SendRate get_send_rate(LinkId link) const override {
+    return get_core().get_send_rate(get_time(), link);
+  }
+  [[nodiscard]] bool has_queued_datagrams(LinkId link) const override {
+    return get_core().has_queued_datagrams(link);
+  }
+  void report_loss(LinkId link, Epoch epoch, SequenceNumber first_sequence,
+                   std::uint64_t count) override {
+    get_core().report_loss(get_time(), link, epoch, first_sequence, count);
+    flush();
+  }
+  void set_relay_delay(Duration delay) override { get_core().set_relay_delay(delay); }
+  void inherit_paths(LinkId link, LinkId previous) override {
+    get_core().inherit_paths(get_time(), link, previous);
+    flush();
+  }
 };
 
 class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::GatewayCore> {
@@ -338,6 +369,11 @@ std::unique_ptr<InternalRobot> make_robot_adapter(robot::RobotCore& core,
                                                   paths::PathRegistry& paths,
                                                   std::unique_ptr<driver::Driver> driver) {
   return std::make_unique<RobotAdapter>(core, paths, std::move(driver));
+}
+
+std::unique_ptr<InternalStation> make_station_adapter(station::StationCore& core,
+                                                      std::unique_ptr<driver::Driver> driver) {
+  return std::make_unique<StationAdapter>(core, std::move(driver));
 }
 
 std::unique_ptr<InternalGateway> make_gateway_adapter(gateway::GatewayCore& core,

@@ -11,6 +11,7 @@
 #include "core/gateway/gateway_core.h"
 #include "core/membership/fleet_identity.h"
 #include "core/robot/robot_core.h"
+#include "core/station/station_core.h"
 #include "runtime/driver/driver.h"
 #include "runtime/paths/path_registry.h"
 
@@ -18,6 +19,9 @@ namespace mpdgram::api {
 
 [[nodiscard]] std::unique_ptr<InternalRobot> make_robot_adapter(
     robot::RobotCore& core, paths::PathRegistry& paths, std::unique_ptr<driver::Driver> driver);
+
+[[nodiscard]] std::unique_ptr<InternalStation> make_station_adapter(
+    station::StationCore& core, std::unique_ptr<driver::Driver> driver);
 
 [[nodiscard]] std::unique_ptr<InternalGateway> make_gateway_adapter(
     gateway::GatewayCore& core, const SocketAddress& listen_address,

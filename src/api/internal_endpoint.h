@@ -7,6 +7,7 @@
 #include "base/channel_set.h"
 #include "base/disposition.h"
 #include "base/downlink_source.h"
+#include "base/link_id.h"
 #include "base/link_usage.h"
 #include "base/operator_presence.h"
 #include "base/robot_counters.h"
@@ -37,7 +38,7 @@ class ForwardingReceiver {
   virtual void release_datagram(const DeliveryId& /*id*/, endpoint::ReadResult /*result*/) {}
 };
 
-/// `Interface` is Robot or Gateway.
+/// `Interface` is Robot, Gateway or Endpoint.
 template <typename Interface>
 class InternalEndpoint : public Interface, public ForwardingReceiver {
  public:
@@ -70,9 +71,6 @@ class InternalRobot : public InternalEndpoint<Robot> {
   [[nodiscard]] virtual bool is_preparing_move() const = 0;
   /// While `is_permitted` is false, the preparation of a planned move lasts up to 3 s.
   virtual void set_move_permitted(bool is_permitted) = 0;
-  /// For an operator whose robot has moved: has both ends of the connection start from what the
-  /// connection of `previous` knows of each path. Both endpoints must have the same paths.
-  virtual void inherit_paths(const InternalRobot& previous) = 0;
   /// Returns true if an accepted datagram has been neither transmitted nor refused.
   [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
   /// Like set_path_priority and set_path_available, until expire_path_hints is called after
@@ -84,6 +82,29 @@ class InternalRobot : public InternalEndpoint<Robot> {
   virtual void expire_path_hints() = 0;
   /// Like close, but resets the connections at once.
   virtual void abort() = 0;
+};
+
+/// An operator's endpoint, which has a link to each gateway. Each link has its own SendIds.
+class InternalStation : public InternalEndpoint<Endpoint> {
+ public:
+  /// Grows when the endpoint learns of a gateway.
+  [[nodiscard]] virtual std::size_t get_link_count() const = 0;
+  [[nodiscard]] virtual LinkId get_link_id(PeerId gateway) const = 0;
+  [[nodiscard]] virtual LinkStatus get_link_status(LinkId link) const = 0;
+  /// Returns why this host cannot send to the gateways, or an empty string if it knows no cause.
+  [[nodiscard]] virtual std::string describe_network_fault() const = 0;
+
+  // These are like the functions of Robot and InternalRobot, for one link.
+  [[nodiscard]] virtual SendResult send_batch(LinkId link, Batch batch,
+                                              const SendOptions& options) = 0;
+  [[nodiscard]] virtual SendRate get_send_rate(LinkId link) const = 0;
+  [[nodiscard]] virtual bool has_queued_datagrams(LinkId link) const = 0;
+  virtual void report_loss(LinkId link, Epoch epoch, SequenceNumber first_sequence,
+                           std::uint64_t count) = 0;
+  virtual void set_relay_delay(Duration delay) = 0;
+  /// For a robot that has moved: has both ends of `link` start from what the connection of
+  /// `previous` knows of each path.
+  virtual void inherit_paths(LinkId link, LinkId previous) = 0;
 };
 
 class InternalGateway : public InternalEndpoint<Gateway> {

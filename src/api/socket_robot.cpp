@@ -3,6 +3,7 @@
 #include "api/adapter.h"
 #include "api/config_validation.h"
 #include "api/socket_endpoints.h"
+#include "runtime/driver/gateway_store.h"
 #include "runtime/driver/openssl_check.h"
 #include "runtime/driver/path_binder.h"
 #include "runtime/driver/socket_driver.h"
@@ -17,13 +18,14 @@ namespace {
 
 constexpr Duration kSelectorRetryInterval = std::chrono::seconds{2};
 
-/// Adds a robot's changing paths and its stored epoch to the driver::SocketDriver.
+/// Adds the changing paths and the stored epoch of a robot or an operator to the
+/// driver::SocketDriver.
 class RobotDriver final : public driver::SocketDriver {
  public:
-  RobotDriver(std::unique_ptr<RandomSource> random, robot::RobotCore& core,
+  RobotDriver(std::unique_ptr<RandomSource> random, robot::InitiatorCore& core,
               std::unique_ptr<endpoint::EndpointCore> core_owner, driver::DriverResources resources,
               const driver::DriverOptions& options, log::EpochStore epoch_store,
-              std::shared_ptr<driver::GatewayStore> gateway_store)
+              std::unique_ptr<driver::GatewayStore> gateway_store)
       : driver::SocketDriver(std::move(random), std::move(core_owner), std::move(resources),
                              options),
         core_(core),
@@ -43,6 +45,10 @@ class RobotDriver final : public driver::SocketDriver {
   }
 
   void prepare_send(TimePoint now) override { binder_.report_socket_queues(now); }
+
+  [[nodiscard]] std::string describe_network_fault() const override {
+    return binder_.describe_fault(get_time());
+  }
 
   void complete_statistics(Statistics& statistics) const override {
     driver::SocketDriver::complete_statistics(statistics);
@@ -109,9 +115,9 @@ class RobotDriver final : public driver::SocketDriver {
     core_.set_epoch_limit(epoch_store_.get_epoch_limit());
   }
 
-  robot::RobotCore& core_;
+  robot::InitiatorCore& core_;
   log::EpochStore epoch_store_;
-  std::shared_ptr<driver::GatewayStore> gateway_store_;
+  std::unique_ptr<driver::GatewayStore> gateway_store_;
   std::vector<GatewayAddress> gateways_;  ///< Indexed by PeerId.
   std::vector<paths::PathSelector> configured_selectors_;
   TimePoint selector_retry_time_ = kNever;
@@ -136,28 +142,26 @@ bool has_aes_instructions() {
 
 robot::RobotCoreConfig make_core_config(const RobotConfig& config,
                                         const log::EpochStore& epoch_store,
-                                        const MembershipOptions& membership) {
-  robot::RobotCoreConfig core_config{
-      .private_key = config.private_key,
-      .first_epoch = epoch_store.get_first_epoch(),
-      .accepts_clock_epoch = epoch_store.accepts_clock_epoch(),
-      .policy = config.policy,
-      .has_aes_instructions = has_aes_instructions(),
-      .membership = membership.store->get_membership(),
-      .is_in_scope = membership.is_in_scope,
-      .instance = membership.run ? static_cast<std::uint64_t>(membership.run->get_id())
-                                 : log::generate_identifier()};
+                                        const driver::GatewayStore& gateway_store) {
+  robot::RobotCoreConfig core_config{.private_key = config.private_key,
+                                     .first_epoch = epoch_store.get_first_epoch(),
+                                     .accepts_clock_epoch = epoch_store.accepts_clock_epoch(),
+                                     .policy = config.policy,
+                                     .has_aes_instructions = has_aes_instructions(),
+                                     .membership = gateway_store.get_membership(),
+                                     .instance = log::generate_identifier()};
   for (const GatewayAddress& gateway : config.gateways) {
     core_config.gateways.push_back({gateway.address, gateway.public_key});
   }
   return core_config;
 }
 
-}  // namespace
-
-Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& config,
-                                                         const io::Clock& clock,
-                                                         MembershipOptions membership) {
+/// Returns the result of `make_adapter` for the core of `make_core` and its running driver.
+/// `operator_run` is null for a robot.
+template <typename Interface>
+Result<std::unique_ptr<Interface>> open_initiator(const RobotConfig& config, const io::Clock& clock,
+                                                  const std::shared_ptr<log::Run>& operator_run,
+                                                  const auto& make_core, const auto& make_adapter) {
   if (const auto valid =
           check_all(driver::check_openssl_algorithms(), validate_endpoint_config(config));
       !valid) {
@@ -167,10 +171,10 @@ Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& conf
   if (!selectors) {
     return tl::unexpected{selectors.error()};
   }
-  const auto disk_access = membership.run ? log::DiskAccess::deferred : log::DiskAccess::blocking;
+  const auto disk_access = operator_run ? log::DiskAccess::deferred : log::DiskAccess::blocking;
   auto resources =
       driver::open_shared_files(config.state_directory, config.capture_file,
-                                {&config.private_key, 1}, membership.run)
+                                {&config.private_key, 1}, operator_run)
           .and_then([&](const driver::SharedFiles& files) {
             return driver::open_driver_resources(files, {.state_directory = config.state_directory,
                                                          .role = log::Role::robot,
@@ -180,28 +184,46 @@ Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& conf
   if (!resources) {
     return tl::unexpected{resources.error()};
   }
-  if (!membership.store) {
-    membership.store = std::make_shared<driver::GatewayStore>(config);
-  }
+  auto gateway_store = std::make_unique<driver::GatewayStore>(config, operator_run != nullptr);
   log::EpochStore epoch_store{config.state_directory, std::chrono::system_clock::now(),
                               disk_access};
   auto random = std::make_unique<driver::SystemRandomSource>();
-  auto core_owner = robot::make_robot_core(
-      clock.get_time(), make_core_config(config, epoch_store, membership), *random);
+  auto core_owner =
+      make_core(clock.get_time(), make_core_config(config, epoch_store, *gateway_store), *random);
   if (!core_owner) {
     return tl::unexpected{core_owner.error()};
   }
-  robot::RobotCore& core = **core_owner;
+  auto& core = **core_owner;
   const driver::DriverOptions options{
       clock, kBatchCapacity, config.policy.stated_clock_error.has_value(), config.policy.dscp};
   auto driver = std::make_unique<RobotDriver>(std::move(random), core, std::move(*core_owner),
                                               std::move(*resources), options,
-                                              std::move(epoch_store), std::move(membership.store));
+                                              std::move(epoch_store), std::move(gateway_store));
   return driver->start_paths(std::move(*selectors), config.state_directory).map([&] {
     driver->process();
-    paths::PathRegistry& registry = driver->get_registry();
-    return make_robot_adapter(core, registry, std::move(driver));
+    return make_adapter(core, std::move(driver));
   });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& config,
+                                                         const io::Clock& clock) {
+  return open_initiator<InternalRobot>(
+      config, clock, nullptr, robot::make_robot_core,
+      [](robot::RobotCore& core, std::unique_ptr<RobotDriver> driver) {
+        paths::PathRegistry& registry = driver->get_registry();
+        return make_robot_adapter(core, registry, std::move(driver));
+      });
+}
+
+Result<std::unique_ptr<InternalStation>> open_socket_station(const RobotConfig& config,
+                                                             const io::Clock& clock) {
+  const auto run = std::make_shared<log::Run>(config.state_directory,
+                                              std::vector{derive_public_key(config.private_key)},
+                                              /*is_operator=*/true);
+  return open_initiator<InternalStation>(config, clock, run, station::make_station_core,
+                                         make_station_adapter);
 }
 
 }  // namespace api

@@ -203,8 +203,7 @@ def test_crash_of_operator_with_two_links_is_listed_once(fleet: Fleet) -> None:
     takeover = Takeover(fleet, 2)
     for stop_signal in (signal.SIGKILL, signal.SIGTERM):
         operator = takeover.start_operator("alice", "--timeout-s=60")
-        wait_until(lambda: len(list(operator.state_directory.rglob("*.mlog"))) >= 2,
-                   "both links have a segment")
+        wait_until(lambda: any(operator.state_directory.rglob("*.mlog")), "the log has a segment")
         operator.wait_for_log("holding the lease")
         operator.stop(stop_signal)
     assert [item["event"] for item in list_events(fleet, operator.state_directory)].count(

@@ -177,6 +177,22 @@ def test_failed_takeover_names_cause(
     assert "lease" not in link.robot.read_log()
 
 
+@pytest.mark.parametrize("fault, expected_error", [
+    ("closed_port", "the network answers with an ICMP error (Connection refused)"),
+    ("silence", "that no firewall blocks UDP"),
+    ("refused_send", "this host refuses to send"),
+])
+def test_failed_takeover_names_fault_of_local_network(fleet: Fleet, fault: str,
+                                                      expected_error: str) -> None:
+    address = fleet.open_application().address if fault == "silence" else fleet.allocate_address()
+    if fault == "refused_send":  # The socket has no permission to broadcast.
+        address = address.replace("127.0.0.1", "127.255.255.255")
+    gateway = f"--gateway={fleet.create_key('gateway').public_key}@{address}"
+    operator = fleet.start_daemon(["operator", "r1", gateway, "--timeout-s=60"],
+                                  fleet.authorize_operator("alice"))
+    operator.wait_for_log(expected_error)
+
+
 def test_takeover_survives_robot_that_returns_with_lower_epoch(link, start_operator):
     def receive_epoch(record_type):
         return wait_for_record(

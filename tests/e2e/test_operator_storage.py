@@ -11,21 +11,21 @@ from takeover import Takeover, send_command
 
 
 @pytest.mark.parametrize("fault", ["unwritable", "stalled"])
-def test_takeover_does_not_need_the_directory_of_a_link(fleet, fault):
+def test_takeover_does_not_need_its_log_or_its_stored_epoch(fleet, fault):
     takeover = Takeover(fleet, 1)
-    link_directory = fleet.directory / "alice.state/gateway-0"
-    link_directory.parent.mkdir()
+    state_directory = fleet.directory / "alice.state"
+    state_directory.mkdir()
     if fault == "unwritable":
-        link_directory.touch()
+        (state_directory / "log").touch()
+        (state_directory / "epoch.new").mkdir()
     else:
-        link_directory.mkdir()
-        os.mkfifo(link_directory / "epoch.new")
+        os.mkfifo(state_directory / "epoch.new")
     send_command(takeover.start_operator("alice"), takeover.link, b"drive")
 
 
-def test_retention_applies_to_the_log_of_a_removed_link(fleet: Fleet) -> None:
+def test_retention_applies_to_the_link_logs_of_earlier_releases(fleet: Fleet) -> None:
     takeover = Takeover(fleet, 1)
-    used, unused = (fleet.directory / f"alice.state/gateway-{index}/log" for index in (0, 1))
+    used, unused = (fleet.directory / "alice.state" / name for name in ("log", "gateway-0/log"))
 
     def run_takeover() -> None:
         operator = takeover.start_operator("alice", "--timeout-s=30", "--log-retention-days=1")

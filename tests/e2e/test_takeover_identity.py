@@ -137,6 +137,33 @@ def test_takeover_survives_restart_under_another_host_name(fleet: Fleet) -> None
     send_command(alice, link, b"after")
 
 
+def test_takeover_survives_restart_in_a_new_container(fleet: Fleet) -> None:
+    """Each start mounts the same volume below a new root file system."""
+    unshare = ["unshare", "--map-current-user", "--keep-caps", "--mount"]
+    if subprocess.run([*unshare, "true"], capture_output=True).returncode != 0:
+        pytest.skip("this host cannot create a mount namespace")
+    takeover = Takeover(fleet, 1)
+    link, root = takeover.link, fleet.directory / "root"
+    root.mkdir()
+    volume = link.robot.state_directory
+    command = [part.replace(str(volume), f"{root}/container/state") for part in link.robot.command]
+
+    def restart_robot(inode_offset: int) -> None:
+        link.robot.stop()
+        script = (f"mount -t tmpfs tmpfs {root}; cd {root}; touch $(seq {inode_offset}); "
+                  f'mkdir -p container/state; mount --bind {volume} container/state; exec "$@"')
+        link.robot.command = [*unshare, "sh", "-ec", script, "sh", *command]
+        link.robot.start()
+        link.robot.wait_for_log("started with public key")
+        link.send_uplink(b"tells the robot where its application is")
+
+    restart_robot(1)
+    alice = takeover.start_operator("alice")
+    send_command(alice, link, b"before")
+    restart_robot(2)
+    send_command(alice, link, b"after")
+
+
 def test_swapped_keys_do_not_redirect_takeover(fleet):
     other_key = fleet.authorize_robot("r2")
     takeover = Takeover(fleet, 1)

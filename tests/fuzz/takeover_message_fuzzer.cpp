@@ -66,7 +66,7 @@ class Harness final : WorkerBus {
     } else if (target == 4) {
       server_.handle_delivery(delivery);
     } else if (target == 5) {
-      client_.handle_delivery(link_, delivery);
+      client_.handle_delivery(delivery);
       (void)client_.send_commands({&bytes, 1}, {.token = 1});
     } else if (target == 6) {
       reconnect_peers();
@@ -83,7 +83,7 @@ class Harness final : WorkerBus {
   void reconnect_peers() {
     const Event event{{}, ++epoch_, Connected{}};
     server_.handle_event(event);
-    client_.handle_event(link_, event);
+    client_.handle_event(event);
     for (std::uint32_t index = 0; index < get_peers().size(); ++index) {
       relay_.handle_event(get_peers()[index].role, {PeerId{index}, epoch_, Connected{}});
     }
@@ -111,6 +111,7 @@ class Harness final : WorkerBus {
   std::vector<RelayMessage> messages_;
   SeededRandomSource random_{1};
   OfflineRobot robot_{now_};
+  OfflineStation station_{now_};
   std::unique_ptr<gateway::GatewayCore> gateway_core_ =
       gateway::make_gateway_core(now_, {{make_key(4)}, get_peers()}, random_).value();
   std::unique_ptr<api::InternalGateway> gateway_ =
@@ -127,8 +128,8 @@ class Harness final : WorkerBus {
   LeaseServer server_{
       {.store_grant = [](const auto& /*grant*/) {}}, robot_.get_endpoint(), robot_host_};
   Relay relay_{*gateway_, *this, gateway_host_};
-  TakeoverClient client_{now_, {"r", SessionId{1}, std::chrono::seconds{5}}, operator_host_};
-  Link& link_ = client_.add_link(robot_.get_endpoint(), "g");
+  TakeoverClient client_{
+      now_, {"r", SessionId{1}, std::chrono::seconds{5}}, station_.get_endpoint(), operator_host_};
 };
 
 void check_encoding(Payload bytes) {

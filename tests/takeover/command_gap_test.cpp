@@ -45,7 +45,8 @@ class CommandGapTest : public testing::Test {
                       .store_grant = [](const auto& /*grant*/) {}},
                      robot.get_endpoint(),
                      host};
-  Link link{robot.get_endpoint(), "g"};
+  OfflineStation station{now};
+  Link link{{station.get_endpoint(), LinkId{}}, "g"};
   CommandTracker tracker{kHolderSession};
 };
 

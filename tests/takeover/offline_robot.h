@@ -24,7 +24,7 @@ inline PrivateKey make_key(std::uint8_t seed) {
   return key;
 }
 
-/// A robot's or an operator's endpoint with an OfflineDriver.
+/// A robot's endpoint with an OfflineDriver.
 class OfflineRobot {
  public:
   /// `now` must outlive this object.
@@ -42,6 +42,28 @@ class OfflineRobot {
   std::unique_ptr<robot::RobotCore> core_;
   paths::PathRegistry paths_{*core_};
   std::unique_ptr<api::InternalRobot> endpoint_;
+};
+
+/// An operator's endpoint with an OfflineDriver and one gateway.
+class OfflineStation {
+ public:
+  /// `now` must outlive this object.
+  explicit OfflineStation(const TimePoint& now) {
+    const GatewayAddress gateway{derive_public_key(make_key(3)), "g:7000"};
+    const robot::RobotCoreConfig config{.private_key = make_key(1),
+                                        .gateways = {{gateway.address, gateway.public_key}},
+                                        .membership = std::make_shared<membership::Membership>(
+                                            std::vector{gateway}, membership::FleetIdentity{})};
+    core_ = station::make_station_core(now, config, random_).value();
+    endpoint_ = api::make_station_adapter(*core_, std::make_unique<OfflineDriver>(now));
+  }
+
+  [[nodiscard]] api::InternalStation& get_endpoint() { return *endpoint_; }
+
+ private:
+  SeededRandomSource random_{1};
+  std::unique_ptr<station::StationCore> core_;
+  std::unique_ptr<api::InternalStation> endpoint_;
 };
 
 }  // namespace mpdgram::takeover

@@ -11,8 +11,8 @@ namespace {
 /// Passes 2 * kMaxBatchSize datagrams through a queue, in pairs of batches of `batch_size` on two
 /// channels. The second batch arrives before the end of the first. Returns the processor time.
 std::clock_t measure_queue_time(std::size_t batch_size) {
-  OfflineRobot robot{kStart};
-  Link link{robot.get_endpoint(), "g"};
+  OfflineStation station{kStart};
+  Link link{{station.get_endpoint(), LinkId{}}, "g"};
   const RelayReceiver receiver;
   const BatchGuard batches;
   SuccessorQueue queue{receiver, batches};

@@ -8,17 +8,16 @@ namespace {
 
 TEST(TakeoverClientTest, DoesNotRuleOutExemptChannelsOfSilentRobot) {
   TimePoint now = kStart;
-  OfflineRobot robot{now};
+  OfflineStation station{now};
   FakeHost host;
-  TakeoverClient client{now, {"r1", SessionId{7}, 5s}, host};
-  Link& link = client.add_link(robot.get_endpoint(), "g");
+  TakeoverClient client{now, {"r1", SessionId{7}, 5s}, station.get_endpoint(), host};
   const EncodedMessage status = encode_control_message(
       LeaseStatus{.session = SessionId{7}, .remaining_time = 3s, .operator_name = "alice"});
   for (const SequenceNumber sequence : {0, 1}) {  // The second status selects the robot.
     now += kTickInterval;
     const EncodedMessage message = encode_control_message(RelayedDatagram{
         .epoch = 1, .sequence = sequence, .channel = kControlChannel, .payload = status});
-    client.handle_delivery(link, {{}, 1, sequence, kControlChannel, now, now + 50ms, message});
+    client.handle_delivery({{}, 1, sequence, kControlChannel, now, now + 50ms, message});
   }
   EXPECT_FALSE(client.may_have_exempt_channels());
   client.handle_tick(now += 500ms);

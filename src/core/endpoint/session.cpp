@@ -37,7 +37,7 @@ Session::Session(TimePoint now, const SessionSetup& setup, SessionContext& conte
       peer_(setup.config.transfer.peer),
       epoch_(setup.config.transfer.epoch),
       is_robot_(setup.config.transfer.is_robot),
-      is_operator_(setup.is_operator),
+      is_operator_(setup.is_operator || setup.config.transfer.is_operator),
       uses_previous_key_(setup.uses_previous_key),
       peer_version_(setup.peer_version),
       state_deadline_(now + kConnectTimeout +
@@ -172,7 +172,9 @@ void Session::update_connected_state(TimePoint now) {
   update_reachability(now);
   departure_gate_.update_state(now);
   if (is_robot_) {
-    connection_.announce_relay_delay(now, context_.endpoint.relay_delay);
+    if (!is_idle_operator(now)) {
+      connection_.announce_relay_delay(now, context_.endpoint.relay_delay);
+    }
     const auto& request = connection_.get_move_request();
     is_draining_ |= request && request->cause == wire::MoveCause::drain;
   } else {
@@ -425,7 +427,7 @@ void Session::answer_move_intent(TimePoint now) {
 
 /// An operator has no time to ask for the summaries when its robot has moved.
 void Session::report_paths_to_operator(TimePoint now) {
-  if (is_operator_ && now >= summary_time_ &&
+  if (is_operator_ && now >= summary_time_ && !is_idle_operator(now) &&
       connection_.get_move_intent() == wire::MoveIntent::none) {
     summary_time_ = now + kSummaryInterval;
     connection_.send_path_summaries(

@@ -185,6 +185,10 @@ class Session {
 
  private:
   [[nodiscard]] TimePoint get_silence_deadline() const;
+  /// An operator connects to every gateway, and nearly all of those connections carry nothing.
+  [[nodiscard]] bool is_idle_operator(TimePoint now) const {
+    return is_operator_ && now > latest_send_deadline_;
+  }
   /// Returns when the close of an incomplete move gives up on a silent gateway, or kNever.
   [[nodiscard]] TimePoint get_abort_time() const;
   void update_connected_state(TimePoint now);

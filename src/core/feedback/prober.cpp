@@ -10,6 +10,8 @@ constexpr Duration kSparseInterval = 1s;
 constexpr Duration kIdleInterval = 5s;
 /// An idle robot probes one of its paths this often, to notice a gateway's failure in time.
 constexpr Duration kKeepaliveInterval = 300ms;
+/// An operator has an idle connection to every gateway, and adds this to the interval there.
+constexpr Duration kOperatorKeepaliveDelay = 700ms;
 
 /// An unanswered probe is repeated after a quarter of the silence so far, within these limits.
 constexpr Duration kMinRetryInterval = 40ms;
@@ -111,9 +113,12 @@ TimePoint Prober::get_probe_time(TimePoint now, const path::Path& path,
             : kMaxAlarmInterval;
     probe_time = std::min(probe_time, std::max(alarm_time_, send_time + interval));
   }
-  if (context_.config.is_robot && keepalive_time_ < probe_time &&
+  const TimePoint keepalive_time =
+      keepalive_time_ +
+      (context_.config.is_operator && !idle_interval ? kOperatorKeepaliveDelay : 0s);
+  if (context_.config.is_robot && keepalive_time < probe_time &&
       &select_keepalive_path(now) == &path) {
-    return keepalive_time_;
+    return keepalive_time;
   }
   return probe_time;
 }

@@ -5,7 +5,7 @@
 namespace mpdgram::membership {
 
 /// Groups the keys and addresses that one gateway has had, for an operator, who needs exactly one
-/// endpoint per gateway. Groups are numbered from 0, and an entry never changes its group.
+/// connection per gateway. Groups are numbered from 0, and an entry never changes its group.
 class GatewayGroups {
  public:
   /// Each of `configured_gateways` starts the group with its index.

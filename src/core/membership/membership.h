@@ -13,7 +13,7 @@
 namespace mpdgram::membership {
 
 /// The gateways that a robot or an operator may use: those of its configuration, and of the newest
-/// list that an authority of its fleet has signed. The endpoints of one thread may share it.
+/// list that an authority of its fleet has signed.
 class Membership {
  public:
   /// A change that the administrator should know of.

@@ -13,6 +13,7 @@ struct TransferConfig {
   Epoch epoch = 0;
   ConnectionId connection_id{};
   bool is_robot = false;
+  bool is_operator = false;  ///< This end is an operator, which has the role of the robot.
   TransportPolicy policy;
   /// Seeds timer jitter.
   std::uint64_t random_seed = 0;

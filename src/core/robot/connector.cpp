@@ -47,21 +47,6 @@ Duration get_answer_timeout(const endpoint::Session& current) {
   return current.get_connection().get_rtt_range().min + kAnswerMargin;
 }
 
-void apply_path(TimePoint now, endpoint::Session& session, PathId path_id, const LocalPath& path) {
-  if (const auto addresses = get_gateway_addresses(path, session.get_peer()); !addresses.empty()) {
-    session.get_connection().set_path(now, {path_id,
-                                            path.name,
-                                            {addresses.begin(), addresses.end()},
-                                            path.priority,
-                                            path.is_metered,
-                                            path.is_relayed,
-                                            path.mtu});
-  } else {
-    session.probe_peer(now);
-    session.get_connection().remove_path(now, path_id);
-  }
-}
-
 }  // namespace
 
 Connector::Connector(TimePoint now, const RobotCoreConfig& config, const LocalPaths& paths,

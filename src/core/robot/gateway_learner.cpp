@@ -7,8 +7,8 @@ namespace {
 
 /// Bounds the memory that lists can take. A restart reclaims the PeerIds of forgotten gateways.
 constexpr std::size_t kMaxPeerCount = 8 * kMaxGatewayListSize;
-/// An endpoint with no other gateway is an operator's link. It keeps a revoked gateway for this
-/// time, in which its robot learns the list too and leaves, so that the commands do not stop.
+/// An operator keeps a revoked gateway for this time, in which its robot learns the list too and
+/// leaves, so that the commands do not stop. So does a robot that has no other gateway.
 constexpr Duration kSoleGatewayRevocationDelay = std::chrono::seconds{3};
 
 }  // namespace
@@ -68,7 +68,8 @@ void GatewayLearner::abort_retired_sessions(TimePoint now, std::span<const Known
     return gateway.membership_state != MembershipState::retired;
   });
   revocation_time_ = std::min(revocation_time_, now + kSoleGatewayRevocationDelay);
-  if (retired_ids.empty() || has_other_gateway || now >= revocation_time_) {
+  if (retired_ids.empty() || (has_other_gateway && !config_.is_operator) ||
+      now >= revocation_time_) {
     revocation_time_ = kNever;
     for (const ConnectionId id : retired_ids) {
       sessions_.abort_session(now, id, ResetReason::revoked);
@@ -126,8 +127,7 @@ std::vector<KnownGateway> GatewayLearner::make_table() const {
 
 void GatewayLearner::add_gateways() {
   for (const GatewayAddress& gateway : config_.membership->get_gateways()) {
-    if (gateways_.size() < kMaxPeerCount && !peers_.contains(gateway) &&
-        (!config_.is_in_scope || config_.is_in_scope(gateway))) {
+    if (gateways_.size() < kMaxPeerCount && !peers_.contains(gateway)) {
       peers_.emplace(gateway, static_cast<PeerId>(gateways_.size()));
       gateways_.push_back(gateway);
     }

@@ -48,7 +48,7 @@ class GatewayLearner {
                       std::optional<ConnectionId> standby_id);
   void exchange_list(TimePoint now, const endpoint::Session& source);
   void abort_retired_sessions(TimePoint now, std::span<const KnownGateway> table);
-  /// Gives each known gateway in the scope of this core a PeerId.
+  /// Gives each known gateway a PeerId.
   void add_gateways();
   [[nodiscard]] std::vector<KnownGateway> make_table() const;
 

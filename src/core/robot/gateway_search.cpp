@@ -272,6 +272,7 @@ GatewaySearch::Candidate* GatewaySearch::add_candidate(TimePoint now, Cycle& cyc
     const path::TransferConfig config{.peer = gateway,
                                       .epoch = next_epoch_++,
                                       .is_robot = true,
+                                      .is_operator = config_.is_operator,
                                       .policy = config_.policy,
                                       .random_seed = random_.draw_integer()};
     const Peer& identity = *gateways_.find_identity(gateway);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/endpoint/session.h"
 #include "core/robot/robot_core.h"
 
 namespace mpdgram::robot {
@@ -24,5 +25,11 @@ using LocalPaths = std::map<PathId, LocalPath>;
   const auto addresses = get_gateway_addresses(path, gateway);
   return addresses.empty() ? std::nullopt : std::optional{addresses.front()};
 }
+
+/// Passes the new or changed `path` to `session`.
+void apply_path(TimePoint now, endpoint::Session& session, PathId path_id, const LocalPath& path);
+/// Returns the statistics of a `path` that has no subflow.
+[[nodiscard]] PathStatistics make_unconnected_statistics(const LocalPath& path,
+                                                         bool has_connection);
 
 }  // namespace mpdgram::robot

@@ -24,10 +24,8 @@ void PollSchedule::set_gateways(TimePoint now, const membership::Membership& mem
   using membership::MembershipState;
   // The order differs between robots, and a new list does not reorder the remaining gateways.
   std::array<std::multimap<membership::RendezvousScore, PeerId>, category_count> rankings;
-  std::array<std::size_t, category_count> total_counts{};
   for (const GatewayAddress& gateway : membership.get_gateways()) {
     const auto add_gateway = [&](Category category) {
-      ++total_counts.at(category);
       if (const auto peer = peers.find(gateway); peer != peers.end()) {
         rankings.at(category).emplace(
             membership::compute_rendezvous_score(robot_key_, gateway.public_key), peer->second);
@@ -45,7 +43,6 @@ void PollSchedule::set_gateways(TimePoint now, const membership::Membership& mem
   }
   for (std::size_t category = 0; category < category_count; ++category) {
     Cycle& cycle = cycles_.at(category);
-    cycle.total_count = total_counts.at(category);
     cycle.gateways.clear();
     for (const auto& [score, peer] : rankings.at(category)) {
       cycle.gateways.push_back(peer);
@@ -84,15 +81,14 @@ Duration PollSchedule::get_interval(Category category) const {
   const Duration min_interval = category == former ? kMinFormerPollInterval : kMinPollInterval;
   const bool is_first_cycle = cycle.query_count < cycle.gateways.size();
   const Duration cycle_duration =
-      std::max(min_interval * static_cast<Duration::rep>(cycle.total_count),
+      std::max(min_interval * static_cast<Duration::rep>(cycle.gateways.size()),
                is_first_cycle ? Duration{} : kMinCycleDuration);
   return cycle_duration / static_cast<Duration::rep>(cycle.gateways.size());
 }
 
 void PollSchedule::handle_unanswered_query(TimePoint now, PeerId gateway) {
   Cycle& cycle = cycles_[member];
-  if (cycle.gateways.size() == cycle.total_count &&
-      std::ranges::count(cycle.gateways, gateway) > 0) {
+  if (std::ranges::count(cycle.gateways, gateway) > 0) {
     cycle.next_time = std::min(cycle.next_time, now + kUnansweredPollInterval);
   }
 }

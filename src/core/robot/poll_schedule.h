@@ -18,8 +18,7 @@ class PollSchedule {
   PollSchedule(const PublicKey& robot_key, std::uint64_t random_seed)
       : robot_key_(robot_key), random_(random_seed) {}
 
-  /// `peers` has the PeerId of each gateway in the scope of this core. Those of other cores that
-  /// share `membership` only lower the rate.
+  /// `peers` has the PeerId of each gateway.
   void set_gateways(TimePoint now, const membership::Membership& membership,
                     const std::map<GatewayAddress, PeerId>& peers);
   /// The connected gateway needs no query, because it announces its list.
@@ -44,7 +43,6 @@ class PollSchedule {
   };
   struct Cycle {
     std::vector<PeerId> gateways;
-    std::size_t total_count = 0;  ///< Includes the gateways of other cores.
     std::size_t next_index = 0;
     std::size_t query_count = 0;
     TimePoint next_time = kNever;

@@ -118,14 +118,6 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     connector_.set_move_permitted(is_permitted);
   }
 
-  void inherit_paths(TimePoint now, const RobotCore& previous) override {
-    if (const auto* source = dynamic_cast<const RobotCoreImpl&>(previous).find_current_session()) {
-      get_sessions().modify_session(
-          now, destination_.connection_id,
-          [&](endpoint::Session& session) { session.inherit_paths(now, *source); });
-    }
-  }
-
   [[nodiscard]] wire::Capabilities get_peer_capabilities() const override {
     const endpoint::Session* current = find_current_session();
     return current != nullptr ? current->get_connection().get_peer_capabilities()
@@ -268,21 +260,9 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   void append_unconnected_paths(std::vector<PathStatistics>& paths) const {
     const endpoint::Session* current = find_current_session();
     for (const auto& [path_id, path] : paths_) {
-      if (current != nullptr && find_gateway_address(path, current->get_peer())) {
-        continue;
+      if (current == nullptr || !find_gateway_address(path, current->get_peer())) {
+        paths.push_back(make_unconnected_statistics(path, current != nullptr));
       }
-      PathStatus status = PathStatus::no_route;
-      if (!path.socket_error.empty()) {
-        status = PathStatus::socket_error;
-      } else if (path.link_state == LinkState::down) {
-        status = PathStatus::link_down;
-      } else if (path.link_state == LinkState::up && current == nullptr) {
-        status = PathStatus::joining;
-      }
-      paths.push_back({.name = path.name,
-                       .status = status,
-                       .priority = path.priority,
-                       .socket_error = path.socket_error});
     }
   }
 
@@ -385,6 +365,8 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   TimePoint input_time_ = kDistantPast;
 };
 
+}  // namespace
+
 Result<void> validate_config(const RobotCoreConfig& config) {
   if (config.gateways.empty()) {
     return make_error("a robot needs at least one gateway");
@@ -410,8 +392,6 @@ Result<void> validate_config(const RobotCoreConfig& config) {
     return endpoint::validate_policy(config.policy);
   });
 }
-
-}  // namespace
 
 Result<std::unique_ptr<RobotCore>> make_robot_core(TimePoint now, const RobotCoreConfig& config,
                                                    RandomSource& random) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -30,10 +30,8 @@ struct RobotCoreConfig {
   /// What the robot has learned about the gateways, and goes on learning. Null: it uses only
   /// `gateways`.
   std::shared_ptr<membership::Membership> membership;
-  /// Selects the learned gateways that this core uses. Empty: all of them.
-  std::function<bool(const GatewayAddress&)> is_in_scope;
-  /// See handshake::RequestPayload::instance. The cores of one operator share it.
-  std::uint64_t instance = 0;
+  std::uint64_t instance = 0;  ///< See handshake::RequestPayload::instance.
+  bool is_operator = false;
 
   [[nodiscard]] crypto::Cipher get_cipher() const {
     return has_aes_instructions ? crypto::Cipher::aes_256_gcm : crypto::Cipher::chacha20_poly1305;
@@ -66,30 +64,15 @@ struct PathReachability {
   std::optional<SocketAddress> responsive_address;
   /// Whether the robot must leave that gateway, and no other one answers.
   bool is_search_unanswered = false;
+  /// An operator's further gateways, each with the address at which it answers on the path.
+  std::map<PeerId, std::optional<SocketAddress>> other_gateways;
   friend bool operator==(const PathReachability&, const PathReachability&) = default;
 };
 
-/// The core of mpdgram::Robot. It starts to connect when it has a path.
-class RobotCore : public endpoint::EndpointCore {
+/// What the driver needs of a core that opens connections: a robot's or an operator's. It starts to
+/// connect when it has a path.
+class InitiatorCore : public endpoint::EndpointCore {
  public:
-  [[nodiscard]] virtual SendResult send_batch(TimePoint now, Batch batch,
-                                              const SendOptions& options) = 0;
-  [[nodiscard]] virtual SendRate get_send_rate(TimePoint now) const = 0;
-  /// api::InternalRobot documents these seven.
-  [[nodiscard]] virtual SendResult send_at_once(TimePoint now, Batch batch,
-                                                const SendOptions& options) = 0;
-  virtual void set_relay_delay(Duration delay) = 0;
-  [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
-  /// Returns what the current gateway has announced. It is empty without a connection.
-  [[nodiscard]] virtual wire::Capabilities get_peer_capabilities() const = 0;
-  virtual void set_operator_contact(OperatorContact contact) = 0;
-  [[nodiscard]] virtual bool is_preparing_move() const = 0;
-  virtual void set_move_permitted(bool is_permitted) = 0;
-  virtual void inherit_paths(TimePoint now, const RobotCore& previous) = 0;
-  /// Emits LossHint events for datagrams of the current connection, if that has `epoch`.
-  virtual void report_loss(TimePoint now, Epoch epoch, SequenceNumber first_sequence,
-                           std::uint64_t count) = 0;
-
   /// Adds the path `path_id` or updates it.
   virtual void set_path(TimePoint now, PathId path_id, const LocalPath& path) = 0;
   /// See Robot::report_path_queue.
@@ -99,8 +82,6 @@ class RobotCore : public endpoint::EndpointCore {
                                                                PathId path_id) const = 0;
   /// Returns the paths that a carrier may be throttling. The driver gives each a new source port.
   [[nodiscard]] virtual std::vector<PathId> take_throttled_paths(TimePoint now) = 0;
-  virtual void set_profile(TimePoint now, Profile profile) = 0;
-  [[nodiscard]] virtual Result<void> set_weight(TimePoint now, unsigned weight) = 0;
 
   /// Returns the greatest epoch used so far, from which the runtime derives what it stores.
   [[nodiscard]] virtual Epoch get_latest_epoch() const = 0;
@@ -108,6 +89,31 @@ class RobotCore : public endpoint::EndpointCore {
   virtual void set_epoch_limit(Epoch limit) = 0;
 };
 
+/// The core of mpdgram::Robot.
+class RobotCore : public InitiatorCore {
+ public:
+  [[nodiscard]] virtual SendResult send_batch(TimePoint now, Batch batch,
+                                              const SendOptions& options) = 0;
+  [[nodiscard]] virtual SendRate get_send_rate(TimePoint now) const = 0;
+  /// api::InternalRobot documents these six.
+  [[nodiscard]] virtual SendResult send_at_once(TimePoint now, Batch batch,
+                                                const SendOptions& options) = 0;
+  virtual void set_relay_delay(Duration delay) = 0;
+  [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
+  /// Returns what the current gateway has announced. It is empty without a connection.
+  [[nodiscard]] virtual wire::Capabilities get_peer_capabilities() const = 0;
+  virtual void set_operator_contact(OperatorContact contact) = 0;
+  [[nodiscard]] virtual bool is_preparing_move() const = 0;
+  virtual void set_move_permitted(bool is_permitted) = 0;
+  /// Emits LossHint events for datagrams of the current connection, if that has `epoch`.
+  virtual void report_loss(TimePoint now, Epoch epoch, SequenceNumber first_sequence,
+                           std::uint64_t count) = 0;
+
+  virtual void set_profile(TimePoint now, Profile profile) = 0;
+  [[nodiscard]] virtual Result<void> set_weight(TimePoint now, unsigned weight) = 0;
+};
+
+[[nodiscard]] Result<void> validate_config(const RobotCoreConfig& config);
 /// `random` must outlive the core.
 [[nodiscard]] Result<std::unique_ptr<RobotCore>> make_robot_core(TimePoint now,
                                                                  const RobotCoreConfig& config,

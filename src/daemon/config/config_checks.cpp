@@ -66,24 +66,12 @@ Result<void> check_local_ports(std::span<const ChannelConfig> channels,
   return {};
 }
 
-/// If `has_endpoint_per_gateway`, each path has one socket per gateway.
-Result<void> check_client_config(const ServiceConfig& service, const RobotConfig& config,
-                                 bool has_endpoint_per_gateway) {
+Result<void> check_client_config(const ServiceConfig& service, const RobotConfig& config) {
   const auto selectors = paths::make_path_selectors(config);
   return check_all(endpoint::validate_private_key(config.private_key), check_gateway_keys(config),
                    membership::get_fleet_identity(config).validate(),
                    check_state_directory(config.state_directory), selectors)
-      .and_then([&]() -> Result<void> {
-        for (const paths::PathSelector& selector : *selectors) {
-          if (has_endpoint_per_gateway && config.gateways.size() > 1 &&
-              selector.bind_address.port != 0) {
-            return make_error(
-                "path {}: an operator has one socket per gateway, so bind must have no port",
-                selector.config.name);
-          }
-        }
-        return check_local_ports(service.channels, *selectors);
-      });
+      .and_then([&] { return check_local_ports(service.channels, *selectors); });
 }
 
 }  // namespace
@@ -95,11 +83,11 @@ Result<void> check_config(const GatewayServiceConfig& config) {
 }
 
 Result<void> check_config(const RobotServiceConfig& config) {
-  return check_client_config(config, config.endpoint, false);
+  return check_client_config(config, config.endpoint);
 }
 
 Result<void> check_config(const OperatorServiceConfig& config) {
-  return check_client_config(config, config.endpoint, true);
+  return check_client_config(config, config.endpoint);
 }
 
 }  // namespace mpdgram::daemon

@@ -1,21 +1,45 @@
 #include <algorithm>
 
+#include "api/socket_endpoints.h"
 #include "base/error.h"
 #include "daemon/channels/udp_port.h"
 #include "daemon/clients/client_port.h"
 #include "daemon/services/services.h"
 #include "daemon/services/supervisor.h"
-#include "daemon/takeover/gateway_links.h"
+#include "daemon/takeover/link_monitor.h"
 #include "daemon/takeover/port_host.h"
 #include "daemon/takeover/stream_epoch_store.h"
 #include "runtime/driver/system_random_source.h"
+#include "runtime/io/background_thread.h"
+#include "runtime/log/log_config.h"
 #include "runtime/log/state_lock.h"
+#include "takeover/lease_policy.h"
+#include "takeover/operator/takeover_client.h"
 
 namespace mpdgram::daemon {
 namespace {
 
 constexpr std::uint64_t kTakeoverTimerToken = kPortTokenCount;
-constexpr std::uint64_t kFirstLinkToken = kTakeoverTimerToken + 1;
+constexpr std::uint64_t kEndpointToken = kTakeoverTimerToken + 1;
+
+/// Release 0.4.0 and earlier kept a log per gateway.
+void delete_expired_link_segments(const RobotConfig& config) {
+  std::error_code error;
+  for (std::size_t index = 0;; ++index) {
+    const auto directory = config.state_directory / fmt::format("gateway-{}", index);
+    if (!config.log_retention || !exists(directory, error)) {
+      return;
+    }
+    log::Retention{directory / log::kLogDirectoryName, *config.log_retention,
+                   std::make_shared<log::SegmentWriteTimes>()}
+        .delete_expired_segments(io::read_host_time(), std::chrono::system_clock::now());
+  }
+}
+
+Result<std::unique_ptr<api::InternalStation>> open_station(RobotConfig config) {
+  config.policy = takeover::make_lease_policy(config.policy);  // Both legs have precedence.
+  return api::open_socket_station(config, io::Clock{});
+}
 
 takeover::TakeoverConfig make_takeover_config(const OperatorServiceConfig& config,
                                               StreamEpochStore& epoch_store) {
@@ -32,20 +56,28 @@ takeover::TakeoverConfig make_takeover_config(const OperatorServiceConfig& confi
 /// Connects an operator's applications to one robot, through whichever gateway has the robot.
 class OperatorService final : public Service, public PeerSender {
  public:
-  OperatorService(const OperatorServiceConfig& config, io::Poller& poller, io::Timer timer)
+  OperatorService(const OperatorServiceConfig& config, io::Poller& poller, io::Timer timer,
+                  std::unique_ptr<api::InternalStation> station)
       : timer_(std::move(timer)),
-        links_(poller, kFirstLinkToken, takeover_),
+        station_(std::move(station)),
         ports_(*this, poller, PortSet::Peers::single),
         epoch_store_(config.endpoint, config.robot_name),
-        takeover_(io::read_host_time(), make_takeover_config(config, epoch_store_), host_) {}
+        takeover_(io::read_host_time(), make_takeover_config(config, epoch_store_), *station_,
+                  host_) {
+    // A client learns the position of a command in its takeover, not in a connection.
+    station_->set_transmission_observer(
+        [](SendToken token, const DatagramPosition& /*position*/, SendId send_id) {
+          return make_logged_send_id(token, send_id);
+        });
+  }
 
   [[nodiscard]] Result<void> open_sockets(const OperatorServiceConfig& config, io::Poller& poller) {
     return check_all(
-               poller.add_descriptor(timer_.get_descriptor(), kTakeoverTimerToken),
-               add_udp_port(ports_, config.channels),
-               add_client_port(ports_, get_client_socket_path(config), ipc::PeerKind::leased_robot,
-                               [robot = Peer{config.robot_name}](PeerId) { return robot; }))
-        .and_then([&] { return links_.open_links(config.endpoint); });
+        poller.add_descriptor(timer_.get_descriptor(), kTakeoverTimerToken),
+        poller.add_descriptor(station_->get_descriptor(), kEndpointToken),
+        add_udp_port(ports_, config.channels),
+        add_client_port(ports_, get_client_socket_path(config), ipc::PeerKind::leased_robot,
+                        [robot = Peer{config.robot_name}](PeerId) { return robot; }));
   }
 
   void handle_readable(std::uint64_t token) override {
@@ -57,7 +89,7 @@ class OperatorService final : public Service, public PeerSender {
     if (token == kTakeoverTimerToken) {
       takeover_.handle_timeout(io::read_host_time());
     } else {
-      process_link(links_.get_link(token));
+      process_station();
     }
     if (const TimePoint expiry = takeover_.get_next_timeout();
         std::exchange(timer_expiry_, expiry) != expiry) {
@@ -89,63 +121,54 @@ class OperatorService final : public Service, public PeerSender {
   void handle_tick(TimePoint now) override {
     takeover_.handle_tick(now);
     ports_.flush();
-    if (!is_closing_) {
-      links_.update_links(now);
-    }
     if (takeover_.get_lease().is_finished() && !std::exchange(is_closing_, true)) {
-      for (const auto& [token, link] : links_) {
-        link.endpoint->close();
-        handle_readable(token);  // Without a connection, it is closed with its last events unread.
-      }
+      station_->close();
+      handle_readable(kEndpointToken);  // Without a connection, its last events are due now.
     }
   }
 
   std::optional<Snapshot> poll_snapshot(TimePoint now) override {
-    Snapshot snapshot{.time = now, .channel_totals = ports_.copy_counters(kOnlyPeer)};
+    Snapshot snapshot = links_.make_snapshot(now);
+    snapshot.channel_totals = ports_.copy_counters(kOnlyPeer);
     snapshot.clients = ports_.list_clients();
-    snapshot.arrivals = arrivals_;
-    for (const auto& [token, link] : links_) {
-      Statistics statistics = link.endpoint->get_statistics();
-      PeerSnapshot& peer = snapshot.peers.emplace_back(
-          extract_gateway_snapshot(statistics, link.link->name, link.state));
-      if (link.link == &takeover_.get_main_link()) {
+    LinkId link{};
+    for (PeerSnapshot& peer : std::exchange(snapshot.peers, {})) {
+      const bool is_main = link == takeover_.get_main_link().endpoint.get_id();
+      if (is_main) {
         peer.channels = snapshot.channel_totals;
         peer.operator_name = takeover_.get_lease().get_holder_name();
         peer.takeover = takeover_.get_diagnosis(now);
-      } else if (!link.is_listed && !link.state.is_connected) {
-        snapshot.peers.pop_back();  // A gateway that was removed from the fleet is no fault.
       }
-      add_totals(snapshot.totals, statistics);
+      if (is_main || !links_.is_removed(link)) {
+        snapshot.peers.push_back(std::move(peer));
+      }
+      link = LinkId{static_cast<std::uint32_t>(link) + 1};
     }
     return snapshot;
   }
 
   void close() override { takeover_.release_lease(io::read_host_time()); }
-  [[nodiscard]] bool is_closed() const override {
-    return std::ranges::all_of(
-        links_, [](const auto& entry) { return entry.second.endpoint->is_closed(); });
-  }
+  [[nodiscard]] bool is_closed() const override { return station_->is_closed(); }
   [[nodiscard]] Result<void> get_result() const { return takeover_.get_lease().get_result(); }
 
  private:
-  void process_link(GatewayLink& link) {
+  void process_station() {
     process_endpoint(
-        *link.endpoint,
+        *station_,
         [&](const Delivery& delivery) {
-          ++arrivals_.arrived;
-          takeover_.handle_delivery(*link.link, delivery);
+          links_.handle_delivery();
+          takeover_.handle_delivery(delivery);
         },
         [&](const Event& event) {
-          takeover_.handle_event(*link.link, event);
-          link.state.handle_event(event, link.link->name);
-          arrivals_.handle_event(event);
+          takeover_.handle_event(event);
+          links_.handle_event(event);
         });
   }
 
   io::Timer timer_;
   TimePoint timer_expiry_ = kNever;
-  GatewayLinks links_;
-  ArrivalCounters arrivals_;
+  std::unique_ptr<api::InternalStation> station_;
+  LinkMonitor links_{*station_};
   PortSet ports_;
   PortHost host_{ports_, ports_.get_counters(kOnlyPeer)};
   StreamEpochStore epoch_store_;
@@ -159,10 +182,14 @@ Result<void> run_operator(const OperatorServiceConfig& config) {
   const auto lock = log::lock_state_directory(config.endpoint.state_directory);
   auto supervisor = Supervisor::open(DaemonRole::operator_station, 1);
   auto timer = io::Timer::open();
-  return check_all(lock, supervisor, timer).and_then([&] {
+  auto station =
+      check_all(lock, supervisor, timer).and_then([&] { return open_station(config.endpoint); });
+  return check_all(station).and_then([&] {
+    const std::jthread retention_thread =
+        io::start_background_thread([&config] { delete_expired_link_segments(config.endpoint); });
     Worker& worker = supervisor->get_worker(0);
-    auto service =
-        std::make_unique<OperatorService>(config, worker.get_poller(), std::move(*timer));
+    auto service = std::make_unique<OperatorService>(config, worker.get_poller(), std::move(*timer),
+                                                     std::move(*station));
     OperatorService& running_service = *service;
     worker.set_service(std::move(service));
     return running_service.open_sockets(config, worker.get_poller())

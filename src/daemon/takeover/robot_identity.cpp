@@ -19,18 +19,22 @@ Result<takeover::InstallationId> compute_installation_id(
   constexpr std::size_t kMaxBootIdSize = 64;
   // Containers share the boot identifier and may use equal paths, but not the parent's inode. The
   // directory's own inode would change when it is created again, and the host name at any time.
+  // A volume is identified by itself, because its parent belongs to one container.
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(state_directory, error);
+  struct stat directory {};
   struct stat parent {};
-  if (error || stat(path.parent_path().c_str(), &parent) != 0) {
+  if (error || stat(path.c_str(), &directory) != 0 ||
+      stat(path.parent_path().c_str(), &parent) != 0) {
     return io::make_system_error(fmt::format("cannot identify {}", state_directory.string()),
                                  error ? error.value() : errno);
   }
+  const struct stat& anchor = directory.st_dev == parent.st_dev ? parent : directory;
   return read_text_file("/proc/sys/kernel/random/boot_id", kMaxBootIdSize)
       .map([&](const std::string& boot_id) {
         const crypto::Digest digest = crypto::compute_sha256(
-            {crypto::to_bytes(fmt::format("{} {}{} {} {}", boot_id, host_name_field, parent.st_dev,
-                                          parent.st_ino, path.string()))});
+            {crypto::to_bytes(fmt::format("{} {}{} {} {}", boot_id, host_name_field, anchor.st_dev,
+                                          anchor.st_ino, path.string()))});
         return wire::ByteReader{digest}.read_integer<takeover::InstallationId>();
       });
 }

@@ -26,6 +26,8 @@ class Driver {
 
   /// Fills in the socket and log members of `statistics`.
   virtual void complete_statistics(Statistics& /*statistics*/) const {}
+  /// Implements api::InternalStation::describe_network_fault.
+  [[nodiscard]] virtual std::string describe_network_fault() const { return {}; }
   /// Implements api::InternalEndpoint::set_event_observer.
   virtual void set_event_observer(const EventObserver& /*observer*/) {}
 };

@@ -9,7 +9,7 @@
 
 namespace mpdgram::driver {
 
-/// A Membership that is kept in a state directory. The endpoints of one thread may share it.
+/// A Membership that is kept in a state directory.
 ///
 /// Each fleet has a file of its own, so that no endpoint follows the list of a fleet that it used
 /// before. An operator, who would risk driving the wrong robot, has one per set of configured keys.

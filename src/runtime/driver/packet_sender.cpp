@@ -27,6 +27,7 @@ std::size_t PacketSender::send_batch(io::UdpSocket& socket, endpoint::EndpointCo
       }
     }
     batch_.drop_first_packet();
+    error_number_ = error_number;
     ++refused_count;
   }
 }

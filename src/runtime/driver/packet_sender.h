@@ -27,11 +27,14 @@ class PacketSender {
   /// Transmits and empties the batch, and reports oversized packets to `core`. Returns how many
   /// packets the kernel refused.
   std::size_t send_batch(io::UdpSocket& socket, endpoint::EndpointCore& core, TimePoint now);
+  /// Returns why the latest of those was refused.
+  [[nodiscard]] int get_error_number() const { return error_number_; }
 
  private:
   io::SendBatch batch_;
   SendSocketOpener open_send_socket_;
   std::optional<io::UdpSocket> send_socket_;
+  int error_number_ = 0;
 };
 
 }  // namespace mpdgram::driver

@@ -1,6 +1,9 @@
 #include "runtime/driver/path_binder.h"
 
 #include <algorithm>
+#include <system_error>
+
+#include <fmt/ranges.h>
 
 #include "base/address_checks.h"
 #include "base/error.h"
@@ -28,6 +31,8 @@ constexpr unsigned kSilentCopyInterval = 2;
 constexpr std::size_t kOtherSourceInterval = 3;
 /// A fixed port then tries each address in turn, for this long.
 constexpr Duration kSourceAddressTimeout = std::chrono::milliseconds{500};
+/// A socket's error is reported for this long. The kernel limits the rate of ICMP errors.
+constexpr Duration kErrorLifetime = std::chrono::seconds{5};
 constexpr int kNeighborSendBufferSize = 1 << 20;
 
 /// Returns [::], which carries both families, or 0.0.0.0 if the kernel has no IPv6.
@@ -82,6 +87,7 @@ Result<void> PathBinder::update_paths(TimePoint now, const paths::DiscoveredPath
         properties.link_state = robot::LinkState::down;
       }
     }
+    path.socket_error = properties.socket_error;
     open_neighbor_socket(binding, path);
     update_routing(now, binding, path);
     registry_.set_path(now, path.path_id, properties);
@@ -166,6 +172,24 @@ void PathBinder::report_socket_queues(TimePoint now) {
       core_.report_path_queue(now, path.path_id, sockets_.estimate_unsent_bytes(path.path_id));
     }
   }
+}
+
+std::string PathBinder::describe_fault(TimePoint now) const {
+  std::vector<std::string> faults;
+  for (const auto& [binding, path] : paths_) {
+    std::string fault = path.socket_error.empty() ? path.discovered.fault : path.socket_error;
+    if (const auto error = sockets_.find_error(path.path_id);
+        fault.empty() && error && now < error->time + kErrorLifetime) {
+      fault = fmt::format("{} ({})",
+                          error->is_local ? "this host refuses to send; check its firewall"
+                                          : "the network answers with an ICMP error",
+                          std::generic_category().message(error->error_number));
+    }
+    if (!fault.empty()) {
+      faults.push_back(fmt::format("path {}: {}", binding.path_name, fault));
+    }
+  }
+  return fmt::format("{}", fmt::join(faults, "; "));
 }
 
 void PathBinder::change_source_port(TimePoint now, const paths::PathBinding& binding,

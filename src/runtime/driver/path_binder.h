@@ -19,7 +19,7 @@ inline constexpr int kPathReceiveBufferSize = 1 << 20;
 /// It may also refuse new flows, so the previous port keeps sending until the new one is answered.
 class PathBinder {
  public:
-  PathBinder(robot::RobotCore& core, SocketTable& sockets, paths::PathRegistry& registry,
+  PathBinder(robot::InitiatorCore& core, SocketTable& sockets, paths::PathRegistry& registry,
              std::uint8_t dscp)
       : core_(core), sockets_(sockets), registry_(registry), dscp_(dscp) {}
 
@@ -34,11 +34,14 @@ class PathBinder {
 
   /// Tells the core what the sockets of the paths with `reads_socket_queue` have not yet sent.
   void report_socket_queues(TimePoint now);
+  /// Returns what the kernel and the resolver have lately reported against each path.
+  [[nodiscard]] std::string describe_fault(TimePoint now) const;
 
  private:
   struct BoundPath {
     PathId path_id{};
     paths::DiscoveredPath discovered;
+    std::string socket_error;  ///< See robot::LocalPath.
     bool has_socket = false;
     bool has_neighbor_socket = false;
     TimePoint socket_open_time;
@@ -67,7 +70,7 @@ class PathBinder {
   /// Returns true if `path.report` has changed.
   bool check_path(TimePoint now, const paths::PathBinding& binding, BoundPath& path);
 
-  robot::RobotCore& core_;
+  robot::InitiatorCore& core_;
   SocketTable& sockets_;
   paths::PathRegistry& registry_;
   std::uint8_t dscp_;

@@ -24,7 +24,7 @@ struct SharedFiles {
   std::shared_ptr<log::SegmentWriteTimes> write_times = std::make_shared<log::SegmentWriteTimes>();
 };
 
-/// Starts a run with `keys`, unless the endpoint is a link of `operator_run`.
+/// Starts a run with `keys`, and locks the state directory, unless `operator_run` is given.
 [[nodiscard]] Result<SharedFiles> open_shared_files(
     const std::filesystem::path& state_directory, const std::filesystem::path& capture_file,
     std::span<const PrivateKey> keys, std::shared_ptr<log::Run> operator_run = nullptr);

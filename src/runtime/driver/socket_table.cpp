@@ -43,6 +43,7 @@ void SocketTable::remove_sockets(PathId path_id) {
   }
   close_sockets(path_id, 0, 0);
   set_routing(path_id, {});
+  errors_.erase(path_id);
 }
 
 void SocketTable::close_sockets(PathId path_id, std::ptrdiff_t oldest_count,
@@ -217,6 +218,9 @@ std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entr
     if (const auto report = entry.socket.poll_packet_too_big(scratch_buffer_)) {
       core.handle_packet_too_big(now, *report);
     }
+    if (const int error_number = entry.socket.take_icmp_error(); error_number != 0) {
+      errors_[entry.path_id] = {now, error_number};
+    }
   }
   for (const ReceivedPacket& packet : packets.first(std::min(kPrefetchDistance, packets.size()))) {
     core.prefetch_state(packet);
@@ -296,8 +300,16 @@ void SocketTable::send_batches(endpoint::EndpointCore& core, TimePoint now) {
   // A gateway answers a new port only if its packet arrives before the copy.
   std::for_each(entries_.rbegin(), entries_.rend(), [&](Entry& entry) {
     entry.transmission_count += entry.sender.get_batch().is_empty() ? 0 : 1;
-    send_error_count_ += entry.sender.send_batch(entry.socket, core, now);
+    if (const std::size_t count = entry.sender.send_batch(entry.socket, core, now); count > 0) {
+      send_error_count_ += count;
+      errors_[entry.path_id] = {now, entry.sender.get_error_number(), /*is_local=*/true};
+    }
   });
+}
+
+std::optional<SocketError> SocketTable::find_error(PathId path_id) const {
+  const auto entry = errors_.find(path_id);
+  return entry != errors_.end() ? std::optional{entry->second} : std::nullopt;
 }
 
 std::size_t SocketTable::estimate_unsent_bytes(PathId path_id) const {

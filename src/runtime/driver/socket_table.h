@@ -13,6 +13,13 @@
 
 namespace mpdgram::driver {
 
+/// An error with which the kernel has refused a packet, or that ICMP has reported.
+struct SocketError {
+  TimePoint time;
+  int error_number = 0;
+  bool is_local = false;
+};
+
 /// An endpoint's UDP sockets. Moves packets between them and the core.
 class SocketTable {
  public:
@@ -65,6 +72,8 @@ class SocketTable {
   [[nodiscard]] std::size_t estimate_unsent_bytes(PathId path_id) const;
   /// Returns the packets that the kernel or the core's LoadMonitor has dropped so far.
   [[nodiscard]] std::uint64_t count_receive_drops() const;
+  /// Returns the latest error of a socket of `path_id`.
+  [[nodiscard]] std::optional<SocketError> find_error(PathId path_id) const;
   void fill_statistics(Statistics& statistics) const;
 
  private:
@@ -109,6 +118,7 @@ class SocketTable {
   std::shared_ptr<io::PacketCapture> capture_;
   std::vector<Entry> entries_;                     ///< Oldest first.
   std::map<PathId, paths::PathRouting> routings_;  ///< Only those that are not empty.
+  std::map<PathId, SocketError> errors_;
   std::set<std::pair<PathId, SocketAddress>> answered_neighbors_;
   io::ReceiveBatch receive_batch_;
   std::array<std::byte, kMaxPacketSize> scratch_buffer_{};

@@ -385,6 +385,7 @@ std::optional<PacketTooBig> UdpSocket::poll_packet_too_big(std::span<std::byte> 
     if (error->error_number == EMSGSIZE) {
       return PacketTooBig{error->bytes, error->mtu, error->is_local};
     }
+    icmp_error_number_ = error->is_local ? icmp_error_number_ : error->error_number;
   }
   return std::nullopt;
 }

@@ -114,6 +114,8 @@ class UdpSocket {
   /// Takes queued errors up to the first one about a packet's size, and returns that one. Its bytes
   /// are in `buffer`, and are empty unless it came by ICMP.
   [[nodiscard]] std::optional<PacketTooBig> poll_packet_too_big(std::span<std::byte> buffer);
+  /// Returns the latest other ICMP error that this has taken since the previous call, or 0.
+  [[nodiscard]] int take_icmp_error() { return std::exchange(icmp_error_number_, 0); }
   /// Transmits one packet. Returns 0 or the errno value.
   int send_to(const SocketAddress& remote, std::span<const std::byte> bytes);
   /// Transmits each of `segments` as a packet, with one pass through the kernel's network stack
@@ -133,6 +135,7 @@ class UdpSocket {
   FileDescriptor descriptor_;
   SocketAddress local_address_;
   bool queues_errors_ = false;
+  int icmp_error_number_ = 0;
   ArrivalBias arrival_bias_ = ArrivalBias::earlier;
   /// Before Linux 6.11, UDP_SEGMENT fails on a device without checksum offload.
   bool has_device_refused_segments_ = false;

@@ -17,8 +17,8 @@ namespace mpdgram::log {
 /// The subdirectory of a state directory that holds the segments.
 inline constexpr const char* kLogDirectoryName = "log";
 
-/// Whether opening an endpoint waits for the disk. An operator opens endpoints on its packet
-/// thread, below a state directory that it has locked, so other threads do their writes.
+/// Whether opening an endpoint waits for the disk. A takeover must not, so other threads do an
+/// operator's writes.
 enum class DiskAccess : std::uint8_t { blocking, deferred };
 
 struct LogConfig {

@@ -18,7 +18,7 @@ struct RunState {
   bool has_ended = false;  ///< In an orderly way. At the next start, false means a crash.
 };
 
-/// The lifetime of a robot, a gateway or an operator, shared by the logs of its workers or links.
+/// The lifetime of a robot, a gateway or an operator, shared by the logs of its workers.
 /// It records its start and its end in the file `last-run`, and ignores failures. Thread-safe.
 class Run {
  public:

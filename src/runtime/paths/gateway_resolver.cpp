@@ -76,9 +76,13 @@ void GatewayResolver::update_lookups(TimePoint now, const DiscoveredPaths& paths
   std::erase_if(path_lookups_, [&](const auto& entry) { return !paths.contains(entry.first); });
   for (const auto& [binding, path] : paths) {
     const PathReport report = reports.contains(binding) ? reports.at(binding) : PathReport{};
-    if (const auto [gateway, address, is_searching] = report.reachability; gateway && address) {
-      const std::string& destination = path.destinations[static_cast<std::size_t>(*gateway)];
-      if (parse_socket_address(destination).value_or(SocketAddress{}) != *address) {
+    auto gateways = report.reachability.other_gateways;
+    if (report.reachability.gateway) {
+      gateways.emplace(*report.reachability.gateway, report.reachability.responsive_address);
+    }
+    for (const auto& [gateway, address] : gateways) {
+      const std::string& destination = path.destinations[static_cast<std::size_t>(gateway)];
+      if (address && parse_socket_address(destination).value_or(SocketAddress{}) != *address) {
         verified_addresses_.add_address(destination, {*address, binding.path_name});
       }
     }
@@ -125,15 +129,17 @@ std::set<std::string> GatewayResolver::take_due_new_names(TimePoint now, const D
 std::set<std::string> GatewayResolver::list_unanswered_names(const DiscoveredPath& path,
                                                              const PathReport& report) const {
   std::set<std::string> names;
-  const bool is_searching = report.reachability.is_search_unanswered;
-  if ((report.reachability.responsive_address && !is_searching) || !report.is_available ||
-      path.properties.link_state == robot::LinkState::down) {
+  if (!report.is_available || path.properties.link_state == robot::LinkState::down) {
     return names;
   }
+  const auto& [current, address, is_searching, other_gateways] = report.reachability;
   for (std::size_t index = 0; index < path.destinations.size(); ++index) {
     const auto gateway = static_cast<PeerId>(index);
-    if (hosts_.contains(path.destinations[index]) &&
-        (is_searching || report.reachability.gateway.value_or(gateway) == gateway)) {
+    const auto other = other_gateways.find(gateway);
+    const bool is_unanswered = other != other_gateways.end()
+                                   ? !other->second
+                                   : !address && current.value_or(gateway) == gateway;
+    if (hosts_.contains(path.destinations[index]) && (is_searching || is_unanswered)) {
       names.insert(path.destinations[index]);
     }
   }

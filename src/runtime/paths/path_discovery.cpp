@@ -110,6 +110,16 @@ bool has_bind_address(const PathBinding& binding, const NetworkView& network) {
          std::ranges::any_of(network.interfaces, has_address) || network.is_local_address(address);
 }
 
+std::string describe_missing_route(const PathSelector& selector, const NetworkView& network) {
+  const auto resolved = std::ranges::find_if(selector.destinations, [&](const std::string& name) {
+    return !network.addresses.at(name).empty();
+  });
+  return resolved != selector.destinations.end()
+             ? fmt::format("this host has no route to {}", *resolved)
+             : fmt::format("the host name of {} does not resolve; check it and the DNS servers",
+                           selector.destinations.front());
+}
+
 DiscoveredPath examine_path(const PathSelector& selector, const PathBinding& binding,
                             const io::Interface& interface, const NetworkView& network) {
   DiscoveredPath path{.properties = {.name = binding.path_name,
@@ -122,6 +132,7 @@ DiscoveredPath examine_path(const PathSelector& selector, const PathBinding& bin
                       .destinations = selector.destinations};
   path.properties.gateway_addresses.resize(selector.destinations.size());
   if (!interface.is_running || interface.addresses.empty() || !has_bind_address(binding, network)) {
+    path.fault = "its device is absent or down, or lacks its address";
     return path;
   }
   path.properties.link_state = robot::LinkState::no_route;
@@ -142,6 +153,9 @@ DiscoveredPath examine_path(const PathSelector& selector, const PathBinding& bin
         path.routing.unverified_neighbors.insert(destination);
       }
     }
+  }
+  if (path.properties.link_state == robot::LinkState::no_route) {
+    path.fault = describe_missing_route(selector, network);
   }
   return path;
 }

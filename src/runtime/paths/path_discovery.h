@@ -71,6 +71,7 @@ struct DiscoveredPath {
   robot::LocalPath properties;
   std::vector<std::string> destinations;  ///< As in PathSelector.
   PathRouting routing;
+  std::string fault;  ///< Why the path reaches no gateway, if it does not.
 };
 
 using DiscoveredPaths = std::map<PathBinding, DiscoveredPath>;

@@ -18,7 +18,7 @@ class PathRegistry {
  public:
   static constexpr char kGroupSeparator = '/';
 
-  explicit PathRegistry(robot::RobotCore& core) : core_(core) {}
+  explicit PathRegistry(robot::InitiatorCore& core) : core_(core) {}
 
   /// The driver calls these two instead of the core's functions of the same names.
   void set_path(TimePoint now, PathId path_id, const robot::LocalPath& path);
@@ -51,7 +51,7 @@ class PathRegistry {
   Result<void> update_settings(TimePoint now, std::string_view name, Update update);
   void publish_path(TimePoint now, PathId path_id, robot::LocalPath path);
 
-  robot::RobotCore& core_;
+  robot::InitiatorCore& core_;
   std::map<PathId, robot::LocalPath> paths_;
   std::map<std::string, Settings, std::less<>> settings_;
 };

@@ -74,10 +74,9 @@ void EventSequencer::write_event(const EventDetail& detail, const Link* link) {
 void EventSequencer::write_link_event(Epoch epoch, const EventDetail& detail, const Link* link) {
   if (const auto* report = std::get_if<OutcomeReport>(&detail);
       report != nullptr && report->outcome == Outcome::unknown && link != nullptr) {
-    link->endpoint.record_event(
-        std::nullopt, encode_command_range(
-                          {epoch, report->first_sequence, report->first_send_id, report->count,
-                           host_.get_logged_send_id(report->first_token, report->first_send_id)}));
+    link->endpoint.record_event(encode_command_range(
+        {epoch, report->first_sequence, report->first_send_id, report->count,
+         host_.get_logged_send_id(report->first_token, report->first_send_id)}));
   }
   host_.write_event({PeerId{}, epoch, detail}, robot_name_);
 }
@@ -100,7 +99,7 @@ void EventSequencer::record_pending_commands(const Link& link) {
   // The first record needs a connection, which names the operator.
   if ((link.is_connected || recorded_commands_) &&
       std::exchange(recorded_commands_, commands) != commands) {
-    link.endpoint.record_event(std::nullopt, encode_pending_commands(commands));
+    link.endpoint.record_event(encode_pending_commands(commands));
   }
 }
 

@@ -39,7 +39,7 @@ std::string describe_progress(RequestProgress progress, std::string_view gateway
 void Link::handle_event(const Event& event) {
   const bool was_reachable = is_reachable;
   if (std::holds_alternative<Connected>(event.detail)) {
-    name = endpoint.get_peer(event.peer)->name;  // The gateway may have moved.
+    name = endpoint.get_station().get_peer(event.peer)->name;  // The gateway may have moved.
     epoch = event.epoch;
     is_connected = is_reachable = true;
     rejection_reason.reset();
@@ -62,36 +62,15 @@ void Link::handle_event(const Event& event) {
   }
 }
 
-bool Link::is_responsive() const {
-  return std::ranges::any_of(endpoint.get_statistics().connections, [](const auto& connection) {
-    return std::ranges::any_of(connection.paths, [](const PathStatistics& path) {
-      using enum PathStatus;
-      return path.status == active || path.status == standby || path.status == lossy ||
-             path.status == slow;
-    });
-  });
-}
-
 void Link::send_message(const ControlMessage& message, std::uint16_t subchannel,
                         Priority priority) const {
   if (is_connected) {
     SendOptions options = control_options;
     options.subchannel = subchannel;
     options.priority = priority;
-    (void)endpoint.send(encode_control_message(message), options);
+    const EncodedMessage bytes = encode_control_message(message);
+    (void)endpoint.send_batch(std::array{Payload{bytes}}, options);
   }
-}
-
-Duration Link::measure_rtt() const {
-  std::optional<Duration> rtt;
-  for (const ConnectionStatistics& connection : endpoint.get_statistics().connections) {
-    for (const PathStatistics& path : connection.paths) {
-      if (path.smoothed_rtt > Duration{}) {
-        rtt = std::min(path.smoothed_rtt, rtt.value_or(Duration::max()));
-      }
-    }
-  }
-  return rtt.value_or(Duration{});
 }
 
 bool Link::awaits_answer(TimePoint now) const {
@@ -134,9 +113,14 @@ std::string describe_silence(const std::deque<Link>& links) {
   if (link.rejection_reason == RejectionReason::unsupported_version) {
     return "the gateways have another wire version: " + subflow::describe_wire_version();
   }
-  return link.rejection_reason
-             ? "this key is not in the gateways' operators file, or a gateway's public key is wrong"
-             : "no gateway accepted a connection; check their addresses and public keys";
+  if (link.rejection_reason) {
+    return "this key is not in the gateways' operators file, or a gateway's public key is wrong";
+  }
+  const std::string fault = link.endpoint.get_station().describe_network_fault();
+  return fmt::format("no gateway accepted a connection{}",
+                     fault.empty() ? ", and none has answered; check their addresses, and that no "
+                                     "firewall blocks UDP"
+                                   : ": " + fault);
 }
 
 }  // namespace mpdgram::takeover

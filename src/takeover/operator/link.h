@@ -4,14 +4,14 @@
 #include <optional>
 #include <string>
 
-#include "api/internal_endpoint.h"
 #include "takeover/control_message.h"
+#include "takeover/operator/link_endpoint.h"
 
 namespace mpdgram::takeover {
 
 /// An operator's connection to one gateway.
 struct Link {
-  api::InternalRobot& endpoint;
+  LinkEndpoint endpoint;
   std::string name;  ///< Of the gateway.
   Epoch epoch = 0;   ///< Of the latest connection.
   bool is_connected = false;
@@ -29,9 +29,9 @@ struct Link {
 
   void handle_event(const Event& event);
   /// Returns true if the gateway's feedback is on time on some path.
-  [[nodiscard]] bool is_responsive() const;
+  [[nodiscard]] bool is_responsive() const { return endpoint.get_status().is_responsive; }
   /// Returns the round-trip time on the fastest path, or 0 without a connection.
-  [[nodiscard]] Duration measure_rtt() const;
+  [[nodiscard]] Duration measure_rtt() const { return endpoint.get_status().rtt; }
   /// Returns true if a robot at this gateway may not have had the time to answer a request yet.
   [[nodiscard]] bool awaits_answer(TimePoint now) const;
   /// Returns the deadline of a batch that is sent now with `options`, which need not be valid.

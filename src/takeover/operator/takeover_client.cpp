@@ -45,8 +45,10 @@ Delivery unwrap_delivery(Delivery delivery, const RelayedDatagram& datagram) {
 
 }  // namespace
 
-TakeoverClient::TakeoverClient(TimePoint now, TakeoverConfig config, Host& host)
+TakeoverClient::TakeoverClient(TimePoint now, TakeoverConfig config, api::InternalStation& station,
+                               Host& host)
     : config_(std::move(config)),
+      station_(station),
       host_(host),
       lease_(
           host, config_.session,
@@ -54,9 +56,24 @@ TakeoverClient::TakeoverClient(TimePoint now, TakeoverConfig config, Host& host)
           now + config_.acquire_timeout),
       reporter_(host, config_.robot_name),
       start_time_(now),
-      blocking_reason_log_time_(now + kBlockingReasonLogDelay) {}
+      blocking_reason_log_time_(now + kBlockingReasonLogDelay) {
+  add_new_links();
+}
 
-void TakeoverClient::handle_delivery(Link& link, const Delivery& delivery) {
+void TakeoverClient::add_new_links() {
+  while (links_.size() < station_.get_link_count()) {
+    const LinkEndpoint endpoint{station_, static_cast<LinkId>(links_.size())};
+    links_.push_back({endpoint, station_.get_peer(endpoint.get_status().gateway)->name});
+  }
+}
+
+Link& TakeoverClient::get_link(PeerId gateway) {
+  add_new_links();
+  return links_[static_cast<std::size_t>(station_.get_link_id(gateway))];
+}
+
+void TakeoverClient::handle_delivery(const Delivery& delivery) {
+  Link& link = get_link(delivery.peer);
   if (delivery.channel != kControlChannel) {
     return;
   }
@@ -332,7 +349,8 @@ void TakeoverClient::handle_drop_report(const DropReport& report, std::string_vi
   }
 }
 
-void TakeoverClient::handle_event(Link& link, const Event& event) {
+void TakeoverClient::handle_event(const Event& event) {
+  Link& link = get_link(event.peer);
   link.handle_event(event);
   if (std::holds_alternative<Connected>(event.detail)) {
     send_requests(&link);
@@ -370,6 +388,7 @@ void TakeoverClient::handle_link_reset(const Link& link, const Reset& reset) {
 }
 
 void TakeoverClient::handle_tick(TimePoint now) {
+  add_new_links();
   const std::string blocking_reason = describe_blocking_reason(now);
   lease_.handle_tick(now, blocking_reason);
   if (selector_.is_replaced()) {
@@ -413,8 +432,8 @@ void TakeoverClient::handle_tick(TimePoint now) {
   for (Link& link : links_) {
     link.control_options =
         make_control_options(is_silent ? kMaxLifetime : 2 * Duration{health.base_age});
-    link.endpoint.set_relay_delay(relay_delay);
   }
+  station_.set_relay_delay(relay_delay);
   send_requests();
 }
 
@@ -463,7 +482,7 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
 }
 
 SendResult TakeoverClient::refuse_commands(Batch batch, RefusalReason reason) const {
-  get_main_link().endpoint.record_event(std::nullopt, make_refusal_record(reason, batch.size()));
+  get_main_link().endpoint.record_event(make_refusal_record(reason, batch.size()));
   return tl::unexpected{Refusal{reason}};
 }
 

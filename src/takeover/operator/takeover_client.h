@@ -32,14 +32,10 @@ struct TakeoverConfig {
 /// one connection to the robot, and sends commands on the link through which the robot last sent.
 class TakeoverClient {
  public:
-  TakeoverClient(TimePoint now, TakeoverConfig config, Host& host);
+  TakeoverClient(TimePoint now, TakeoverConfig config, api::InternalStation& station, Host& host);
 
-  /// Must be called at least once before the first tick. `endpoint` must outlive this object.
-  Link& add_link(api::InternalRobot& endpoint, std::string gateway_name) {
-    return links_.emplace_back(Link{endpoint, std::move(gateway_name)});
-  }
-  void handle_delivery(Link& link, const Delivery& delivery);
-  void handle_event(Link& link, const Event& event);
+  void handle_delivery(const Delivery& delivery);
+  void handle_event(const Event& event);
   /// Repeats the request. Must be called every kTickInterval.
   void handle_tick(TimePoint now);
   /// Must be called at get_next_timeout, which only handle_delivery can make earlier.
@@ -68,6 +64,8 @@ class TakeoverClient {
   [[nodiscard]] TakeoverDiagnosis get_diagnosis(TimePoint now) const;
 
  private:
+  void add_new_links();
+  [[nodiscard]] Link& get_link(PeerId gateway);
   void handle_relayed_datagram(Link& link, const Delivery& delivery,
                                const RelayedDatagram& datagram);
   /// `message` is the decoded payload of a datagram on kControlChannel.
@@ -107,6 +105,7 @@ class TakeoverClient {
   [[nodiscard]] std::string describe_blocking_reason(TimePoint now) const;
 
   TakeoverConfig config_;
+  api::InternalStation& station_;
   Host& host_;
   std::deque<Link> links_;
   Link* robot_link_ = nullptr;

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+#include "mpdgram/clock.h"
+#include "mpdgram/peer.h"
+
+namespace mpdgram {
+
+/// Numbers an operator's links to the gateways from 0.
+enum class LinkId : std::uint32_t {};
+
+struct LinkStatus {
+  PeerId gateway{};            ///< Of the latest connection, or else the first one to be contacted.
+  bool is_listed = true;       ///< False if the gateway list omits the gateway.
+  bool is_responsive = false;  ///< The gateway's feedback is on time on some path.
+  Duration rtt{};              ///< On the fastest path. 0 without a connection.
+};
+
+}  // namespace mpdgram

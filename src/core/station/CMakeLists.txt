@@ -1,0 +1,1 @@
+mpdgram_add_module(station DEPENDS mpdgram_robot)
