@@ -23,7 +23,7 @@ groups:
       - record: robot:mpdgram_online
         expr: group by (robot) (robot_instance:mpdgram_online)
 
-      # In Unix time: when a gateway heard each robot, and when a robot closed its connection. In
+      # In Unix time: when a gateway heard each robot, and when a robot closed its connection or was revoked. In
       # release 0.3.0, a close removes the robot's health without setting it to 0 first.
       - record: robot_instance:mpdgram_online_time
         expr: >
@@ -33,6 +33,7 @@ groups:
         expr: >
           max by (robot)
           (timestamp(mpdgram_robot_close_age_seconds) - mpdgram_robot_close_age_seconds
+           or timestamp(mpdgram_robot_revoked)
            or timestamp(last_over_time(robot_instance:mpdgram_legacy_health[45s]) > 0)
            and on (instance) instance:mpdgram_legacy unless on (robot) robot:mpdgram_health)
 
@@ -45,11 +46,11 @@ groups:
           unless max_over_time(robot:mpdgram_close_time[1h]) + 2
           >= max by (robot) (max_over_time(robot_instance:mpdgram_online_time[1h]))
 
-      # 1 for each of them that is still enrolled. If no gateway answers, that is assumed.
+      # 1 for each of them that is still enrolled. Unless /metrics/enrolled is scraped, that is assumed.
       - record: robot:mpdgram_lost
         expr: >
           group by (robot) (robot:mpdgram_silence_time and on (robot) mpdgram_robot_enrolled
-                            or robot:mpdgram_silence_time unless on () up{job="mpdgram"} == 1)
+                            or robot:mpdgram_silence_time unless on () mpdgram_robot_enrolled)
 
       # The paths that the gateways report. A `device` pattern names its paths NAME/INTERFACE, and
       # `carrier` is the NAME.

@@ -41,7 +41,9 @@ FleetDefinition::FleetDefinition(const scenario::Scenario& simulated_scenario,
       gateways(application::make_test_peers(scenario.seed, history::ProcessRole::gateway,
                                             scenario.gateway_count)),
       key_index(application::make_key_index(robots, gateways)),
-      gateway_peers(application::append_operators(robots, scenario)) {}
+      gateway_peers(gateway::PeerDirectory{}
+                        .replace_peers(application::append_operators(robots, scenario))
+                        .value()) {}
 
 membership::GatewayList make_gateway_list(const FleetDefinition& fleet,
                                           const scenario::ListChange& change) {
@@ -210,12 +212,12 @@ void SimulatedWorker::open_gateway(const WorkerEnvironment& environment,
   const TimePoint now = clock.to_local_time(environment.shard.now);
   const gateway::GatewayCoreConfig config{
       .private_keys = {application::derive_test_key(scenario.seed, id_.role, id_.index)},
-      .robots = environment.fleet.gateway_peers,
       .policy = environment.fleet.policy,
       .worker_index = environment.worker_index,
       .worker_count = environment.fleet.get_worker_count(id_.role),
       .robot_count = environment.robot_count,
-      .service_monitor = environment.service_monitor};
+      .service_monitor = environment.service_monitor,
+      .directory = environment.fleet.gateway_peers};
   gateway::GatewayCore& core = adopt_core(gateway::make_gateway_core(now, config, random_), core_);
   gateway_core_ = &core;
 

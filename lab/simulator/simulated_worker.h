@@ -38,7 +38,7 @@ struct FleetDefinition {
   std::vector<Peer> robots;
   std::vector<Peer> gateways;
   history::KeyIndex key_index;
-  std::vector<Peer> gateway_peers;  ///< The robots and the operators.
+  gateway::SharedPeerDirectory gateway_peers;  ///< The robots and the operators.
 };
 
 /// Returns the list of `change`, with the labels of the scenario's zones.

@@ -331,8 +331,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   Result<void> set_robots(const std::vector<Peer>& robots) override {
     return flush_after(get_core().set_robots(get_time(), robots));
   }
-  void change_peers(std::span<const gateway::PeerChange> changes) override {
-    get_core().change_peers(get_time(), changes);
+  void change_peers(const gateway::SharedPeerDirectory& directory,
+                    std::span<const gateway::PeerChange> changes) override {
+    get_core().change_peers(get_time(), directory, changes);
     flush();
   }
 

@@ -13,7 +13,7 @@
 #include "base/robot_counters.h"
 #include "base/transmission.h"
 #include "core/endpoint/read_result.h"
-#include "core/gateway/peer_changes.h"
+#include "core/gateway/peer_directory.h"
 #include "core/gateway/service_states.h"
 #include "core/membership/signed_list.h"
 #include "mpdgram/gateway.h"
@@ -137,8 +137,9 @@ class InternalGateway : public InternalEndpoint<Gateway> {
 
   // These replace set_robots and get_statistics, whose time grows with the number of robots.
 
-  /// Applies a part of the result of gateway::list_peer_changes. The parts must come in order.
-  virtual void change_peers(std::span<const gateway::PeerChange> changes) = 0;
+  /// Applies a part of the changes that lead to `directory`. The parts must come in order.
+  virtual void change_peers(const gateway::SharedPeerDirectory& directory,
+                            std::span<const gateway::PeerChange> changes) = 0;
   /// Returns the statistics of the current connection of `robot`, if it has one.
   [[nodiscard]] virtual std::optional<ConnectionStatistics> sample_statistics(PeerId robot) = 0;
   /// Returns no `connections`, and counts each one as of its latest sample_statistics or its end.

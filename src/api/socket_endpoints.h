@@ -13,7 +13,9 @@ namespace mpdgram::api {
 [[nodiscard]] Result<std::unique_ptr<InternalStation>> open_socket_station(
     const RobotConfig& config, const io::Clock& clock);
 
+/// The workers share `directory`, or if that is null, one of `config.robots`.
 [[nodiscard]] Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
-    const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock);
+    const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock,
+    const gateway::SharedPeerDirectory& directory = nullptr);
 
 }  // namespace mpdgram::api

@@ -20,9 +20,9 @@ namespace {
 constexpr std::size_t kMaxPacketsPerPass = 64;
 
 Result<gateway::GatewayCoreConfig> make_core_config(const GatewayConfig& config,
-                                                    const SocketAddress& listen_address) {
+                                                    const SocketAddress& listen_address,
+                                                    const gateway::SharedPeerDirectory& directory) {
   gateway::GatewayCoreConfig core_config{.private_keys = config.previous_private_keys,
-                                         .robots = config.robots,
                                          .max_connections = config.max_connections,
                                          .policy = config.policy};
   core_config.private_keys.insert(core_config.private_keys.begin(), config.private_key);
@@ -34,7 +34,12 @@ Result<gateway::GatewayCoreConfig> make_core_config(const GatewayConfig& config,
     address->port = listen_address.port;
     core_config.advertised_addresses.push_back(*address);
   }
-  return core_config;
+  const Result<gateway::SharedPeerDirectory> peers =
+      directory ? directory : gateway::PeerDirectory{}.replace_peers(config.robots);
+  return peers.map([&](const gateway::SharedPeerDirectory& shared_directory) {
+    core_config.directory = shared_directory;
+    return core_config;
+  });
 }
 
 Result<std::vector<io::FileDescriptor>> duplicate_descriptors(
@@ -85,7 +90,8 @@ Result<std::unique_ptr<InternalGateway>> open_worker(const GatewayConfig& config
 }  // namespace
 
 Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
-    const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock) {
+    const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock,
+    const gateway::SharedPeerDirectory& directory) {
   if (const auto valid =
           check_all(driver::check_openssl_algorithms(), validate_endpoint_config(config));
       !valid) {
@@ -97,7 +103,7 @@ Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
   if (!sockets) {
     return tl::unexpected{sockets.error()};
   }
-  auto core_config = make_core_config(config, sockets->front().get_local_address());
+  auto core_config = make_core_config(config, sockets->front().get_local_address(), directory);
   auto files = core_config.and_then([&](const gateway::GatewayCoreConfig& core) {
     return driver::open_shared_files(config.state_directory, config.capture_file,
                                      core.private_keys);

@@ -5,6 +5,7 @@
 #include "api/loopback_fixture.h"
 #include "log/diagnostic_recorder.h"
 #include "runtime/driver/epoch_history_file.h"
+#include "runtime/io/text_file.h"
 #include "runtime/log/epoch_store.h"
 
 namespace mpdgram::api {
@@ -46,6 +47,80 @@ TEST_F(EpochHistoryTest, ReportsAndRetriesFailedWrite) {
   ASSERT_TRUE(run_until([&] { return history->get_error().empty(); }));
   EXPECT_EQ(driver::EpochHistoryFile::open(missing_directory).value()->get_highest_epoch(robot_key),
             7U);
+}
+
+class EpochFileTest : public LoopbackFixture {
+ protected:
+  static PublicKey make_key(std::size_t index) {
+    return {{static_cast<std::byte>(index), static_cast<std::byte>(index >> 8U)}};
+  }
+  [[nodiscard]] std::string read_file() const {
+    return read_optional_text_file(path, SIZE_MAX).value();
+  }
+  [[nodiscard]] std::shared_ptr<driver::EpochHistoryFile> open_history() const {
+    return driver::EpochHistoryFile::open(directory.get_path()).value();
+  }
+  /// Returns the content of the file once it has the new epoch.
+  std::string save_epoch(driver::EpochHistoryFile& history, const PublicKey& key, Epoch epoch) {
+    history.record_epoch(key, epoch);
+    const std::string line = fmt::format("\n{} {}\n", to_string(key), epoch);
+    EXPECT_TRUE(run_until([&] { return read_file().find(line) != std::string::npos; }));
+    return read_file();
+  }
+
+  std::filesystem::path path = directory.get_path() / "robot-epochs";
+};
+
+TEST_F(EpochFileTest, AppendsChangesAndReplacesFileOnceItHasDoubled) {
+  constexpr std::size_t kKeyCount = 2000;
+  auto history = open_history();
+  for (std::size_t index = 0; index < kKeyCount; ++index) {
+    history->record_epoch(make_key(index), 1);
+  }
+  history.reset();
+  history = open_history();
+  const std::string first_text = save_epoch(*history, make_key(0), 2);
+  EXPECT_EQ(save_epoch(*history, make_key(1), 3),
+            fmt::format("{}{} 3\n", first_text, to_string(make_key(1))));
+
+  constexpr Epoch kLongEpoch = 1'000'000;
+  for (std::size_t index = 0; index < kKeyCount; ++index) {
+    history->record_epoch(make_key(index), kLongEpoch);
+  }
+  history.reset();
+  EXPECT_LE(read_file().size(), 2 * first_text.size());
+  history = open_history();
+  for (std::size_t index = 0; index < kKeyCount; ++index) {
+    ASSERT_EQ(history->get_highest_epoch(make_key(index)), kLongEpoch);
+  }
+}
+
+TEST_F(EpochFileTest, TornAppendNeitherLowersNorRaisesAnEpoch) {
+  const PublicKey key = make_key(1);
+  const PublicKey key_with_leading_digits = make_key(0x6DD7);
+  ASSERT_THAT(to_string(key_with_leading_digits), testing::StartsWith("12"));
+  const std::string appended_line = fmt::format("{} 5001\n", to_string(key));
+  for (std::size_t size = 0; size < appended_line.size() - 1; ++size) {
+    for (const std::size_t zero_count : {0, 512}) {
+      std::ofstream{path} << to_string(key) << " 5000\n"
+                          << appended_line.substr(0, size) << std::string(zero_count, '\0');
+      const log::DiagnosticRecorder diagnostics;
+      open_history()->record_epoch(key_with_leading_digits, 9);
+      const auto history = open_history();
+      ASSERT_EQ(history->get_highest_epoch(key), 5000U) << size;
+      ASSERT_EQ(history->get_highest_epoch(key_with_leading_digits), 9U) << size;
+    }
+  }
+}
+
+TEST_F(EpochFileTest, RestoresEveryEpochOfTruncatedFile) {
+  auto history = open_history();
+  save_epoch(*history, make_key(1), 5);
+  std::filesystem::resize_file(path, 0);
+  history->record_epoch(make_key(2), 6);
+  history.reset();
+  EXPECT_EQ(open_history()->get_highest_epoch(make_key(1)), 5U);
+  EXPECT_EQ(open_history()->get_highest_epoch(make_key(2)), 6U);
 }
 
 TEST_F(EpochHistoryTest, GatewayStartsWithUnreadableFile) {

@@ -6,7 +6,7 @@ namespace mpdgram::daemon {
 namespace {
 
 std::string get_http_response(const std::string& request_line, const std::string& fields = {}) {
-  return answer_http_request([] { return "up 1\n"; },
+  return answer_http_request({{"/metrics", [] { return "up 1\n"; }}},
                              request_line + " HTTP/1.1\r\nHost: gw\r\n" + fields + "\r\n")
       .value_or("incomplete");
 }
@@ -60,8 +60,7 @@ TEST(MetricsResponseTest, CompressesOnlyIfClientPrefersGzip) {
 TEST(MetricsResponseTest, WaitsForCompleteHeaderButNotForBody) {
   const std::string_view request = "GET /metrics HTTP/1.1\r\nContent-Length: 9\r\n\r\n";
   for (std::size_t size = 0; size <= request.size(); ++size) {
-    EXPECT_EQ(answer_http_request([] { return ""; }, request.substr(0, size)).has_value(),
-              size == request.size());
+    EXPECT_EQ(answer_http_request({}, request.substr(0, size)).has_value(), size == request.size());
   }
 }
 

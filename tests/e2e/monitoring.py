@@ -34,7 +34,10 @@ class Prometheus:
         config_path.write_text(json.dumps({
             "global": {"scrape_interval": interval, "evaluation_interval": interval},
             "rule_files": [str(scaled_rules_path)],
-            "scrape_configs": [{"job_name": "mpdgram", "static_configs": [{"targets": targets}]}],
+            "scrape_configs": [
+                {"job_name": "mpdgram", "static_configs": [{"targets": targets}]},
+                {"job_name": "mpdgram-enrolled", "metrics_path": "/metrics/enrolled",
+                 "static_configs": [{"targets": targets[:1]}]}],
         }))
         fleet.start_process(
             "prometheus", "prometheus", f"--config.file={config_path}",

@@ -27,15 +27,11 @@ class RuleTest:
                          {"job": "mpdgram", "instance": instance, **labels}.items())
         self.series.append((f"{name}{{{pairs}}}", changes, increase))
 
-    def add_gateway(self, instance: str, robot_count: int = 0, end: float = math.inf,
-                    wire_version: str = "4") -> None:
+    def add_gateway(self, instance: str, end: float = math.inf, wire_version: str = "4") -> None:
         """Release 0.3.0 has an empty `wire_version`."""
         self.add_series("up", {0: 1, end: 0}, instance=instance)
         labels = {"wire_version": wire_version} if wire_version else {}
         self.add_series("mpdgram_info", {0: 1, end: None}, 0, instance, **labels)
-        for index in range(robot_count):
-            self.add_series("mpdgram_robot_enrolled", {0: 1, end: None}, instance=instance,
-                            robot=f"r{index}")
 
     def add_connection(self, index: int, instance: str = "g0", start: float = 0,
                        end: float = math.inf, health: int = 2) -> None:
@@ -88,14 +84,14 @@ def rules(repository_root: Path, tmp_path: Path) -> RuleTest:
 @pytest.fixture
 def online_rules(rules: RuleTest) -> RuleTest:
     """Has six robots that are connected to g0."""
-    rules.add_gateway("g0", 6)
+    rules.add_gateway("g0")
     for index in range(6):
         rules.add_connection(index)
     return rules
 
 
 def test_gateway_that_no_robot_reaches_is_unreachable(online_rules: RuleTest) -> None:
-    online_rules.add_gateway("g1", 6)
+    online_rules.add_gateway("g1")
     online_rules.check_alerts(4, "GatewayUnreachable")
     # A standby connection proves that the gateway can be reached.
     online_rules.add_series("mpdgram_robot_uplink_bytes_total", {0: 0}, 50, "g1", robot="r0")
@@ -106,7 +102,7 @@ def test_gateway_that_no_robot_reaches_is_unreachable(online_rules: RuleTest) ->
 def test_empty_gateway_is_no_fault_unless_balance_would_fill_it(
         rules: RuleTest, driven_count: int, expected_alerts: list[str]) -> None:
     for index, instance in enumerate(["g0", "g1"]):
-        rules.add_gateway(instance, 2)
+        rules.add_gateway(instance)
         rules.add_connection(index)
     for index in range(driven_count):
         rules.add_series("mpdgram_robot_driven", {0: 1}, robot=f"r{index}", operator="alice")
@@ -118,7 +114,7 @@ def test_empty_gateway_is_no_fault_unless_balance_would_fill_it(
 def test_list_queries_decide_reachability_if_no_robot_moves_for_balance(
         online_rules: RuleTest, query_counts: dict[float, float | None],
         expected_alerts: list[str]) -> None:
-    online_rules.add_gateway("g1", 6)
+    online_rules.add_gateway("g1")
     online_rules.add_series("mpdgram_list_queries_total", query_counts, instance="g1")
     for index in range(6):
         online_rules.add_series("mpdgram_robot_weight", {0: 2}, robot=f"r{index}")
@@ -128,7 +124,7 @@ def test_list_queries_decide_reachability_if_no_robot_moves_for_balance(
 
 def test_few_robots_need_not_query_each_of_many_gateways(online_rules: RuleTest) -> None:
     for index in range(1, 40):
-        online_rules.add_gateway(f"g{index}", 6)
+        online_rules.add_gateway(f"g{index}")
     online_rules.add_series("mpdgram_list_queries_total", {0: 0}, instance="g1")
     for index in range(6):
         online_rules.add_series("mpdgram_robot_weight", {0: 2}, robot=f"r{index}")
@@ -138,7 +134,7 @@ def test_few_robots_need_not_query_each_of_many_gateways(online_rules: RuleTest)
 @pytest.mark.parametrize("wire_version", ["", "5"])
 def test_empty_gateway_of_another_wire_version_is_no_fault(
         online_rules: RuleTest, wire_version: str) -> None:
-    online_rules.add_gateway("g1", 6, wire_version=wire_version)
+    online_rules.add_gateway("g1", wire_version=wire_version)
     online_rules.add_series("mpdgram_list_queries_total", {0: 0}, instance="g1")
     online_rules.check_alerts(20)
 
@@ -148,8 +144,8 @@ def test_empty_gateway_of_another_wire_version_is_no_fault(
 def test_robots_of_previous_release_are_online_until_they_close_or_are_lost(
         rules: RuleTest, health_changes: dict[float, float | None],
         expected_alerts: list[str]) -> None:
-    rules.add_gateway("g0", 4, wire_version="")
-    rules.add_gateway("g1", 4)
+    rules.add_gateway("g0", wire_version="")
+    rules.add_gateway("g1")
     rules.add_series("mpdgram_robot_health", {0: 2}, robot="r3")
     for index in range(3):
         rules.add_series("mpdgram_robot_health", {0: 2, **health_changes}, robot=f"r{index}")
@@ -157,7 +153,7 @@ def test_robots_of_previous_release_are_online_until_they_close_or_are_lost(
 
 
 def test_faults_of_previous_release_fire_alerts(rules: RuleTest) -> None:
-    rules.add_gateway("g0", 3, wire_version="")
+    rules.add_gateway("g0", wire_version="")
     for index in range(3):
         rules.add_series("mpdgram_robot_health", {0: 1}, robot=f"r{index}")
         rules.add_path(index, "lte", {0: 0})
@@ -170,17 +166,36 @@ def test_faults_of_previous_release_fire_alerts(rules: RuleTest) -> None:
 def test_robots_of_crashed_gateway_are_lost(online_rules: RuleTest) -> None:
     online_rules.add_gateway("g1", end=5)
     for index in range(6, 9):
-        online_rules.add_series("mpdgram_robot_enrolled", {0: 1}, robot=f"r{index}")
         online_rules.add_connection(index, "g1", end=5)
     online_rules.check_alerts(8, "GatewayDown", "RobotsLost")
     online_rules.check_alerts(66, "GatewayDown")
+
+
+def test_revoked_robots_are_not_lost(online_rules: RuleTest) -> None:
+    for index in range(6, 9):
+        online_rules.add_connection(index, end=5)
+    online_rules.check_alerts(10, "RobotsLost")
+    # A restart of the gateway ends the series.
+    online_rules.add_series("mpdgram_robot_revoked", {5: 1, 6: None}, robot="r6")
+    online_rules.check_alerts(10)
+
+
+@pytest.mark.parametrize("enrolled_count, expected_alerts", [(9, ["RobotsLost"]), (8, [])])
+def test_only_enrolled_robots_are_lost_if_their_names_are_scraped(
+        online_rules: RuleTest, enrolled_count: int, expected_alerts: list[str]) -> None:
+    for index in range(6, 9):
+        online_rules.add_connection(index, end=5)
+    for index in range(enrolled_count):
+        online_rules.add_series("mpdgram_robot_enrolled", {0: 1}, job="mpdgram-enrolled",
+                                robot=f"r{index}")
+    online_rules.check_alerts(10, *expected_alerts)
 
 
 @pytest.mark.parametrize("close_time, expected_alerts", [(5.5, []), (5, ["RobotsLost"])])
 def test_robot_is_lost_unless_it_has_closed_its_latest_connection(
         rules: RuleTest, close_time: float, expected_alerts: list[str]) -> None:
     for instance in ("g0", "g1"):
-        rules.add_gateway(instance, 4)
+        rules.add_gateway(instance)
     rules.add_connection(3)
     for index in range(3):
         rules.add_connection(index, "g1", start=5, end=5.5)
@@ -191,7 +206,7 @@ def test_robot_is_lost_unless_it_has_closed_its_latest_connection(
 
 
 def test_connected_robots_with_down_takeovers_are_online(rules: RuleTest) -> None:
-    rules.add_gateway("g0", 3)
+    rules.add_gateway("g0")
     for index in range(3):
         rules.add_connection(index, health=0)
     rules.check_alerts(5)

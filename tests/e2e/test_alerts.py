@@ -110,7 +110,8 @@ class MonitoredFleet:
         gateway.start()
         gateway.wait_for_log("started with public key")
         instance = self.instances[self.gateways.index(gateway)]
-        self.wait_for_query(f'timestamp(up{{instance="{instance}"}} == 1) > {time.time()}')
+        self.wait_for_query(f'timestamp(up{{job="mpdgram", instance="{instance}"}} == 1)'
+                            f" > {time.time()}")
         self.wait_for_query(f"count(mpdgram_robot_health > 0) == {len(ROBOT_NAMES)}")
 
     def close(self):

@@ -85,6 +85,27 @@ def test_metrics_pass_promtool_and_keep_a_path_name_as_text(fleet):
         run_command("promtool", "check", "metrics", input=fetch_text(address, "/metrics"))
 
 
+def test_only_robots_that_were_here_have_series(fleet):
+    key, address = fleet.authorize_robot("r1"), fleet.allocate_address(socket.SOCK_STREAM)
+    absent_key = fleet.authorize_robot("elsewhere")
+    fleet.authorize_operator("alice")
+    gateway = fleet.start_gateway("--metrics", address)
+    fleet.start_robot(key, [gateway])
+
+    def list_robots(path):
+        return set(re.findall(r'robot="([^"]*)"', fetch_text(address, path)))
+
+    wait_until(lambda: read_metric(address, "robot_uplink_bytes_total"), "the robot has sent")
+    assert (list_robots("/metrics"), read_metric(address, "enrolled_robots")) == ({"r1"}, 2)
+    assert list_robots("/metrics/enrolled") == {"r1", "elsewhere"}
+    assert read_metric(address, "robot_revoked") == 0
+
+    fleet.robots_path.write_text(f"renamed {absent_key.public_key}\n")
+
+    wait_until(lambda: read_metric(address, "robot_revoked", robot="r1"), "r1 is revoked")
+    assert (list_robots("/metrics"), list_robots("/metrics/enrolled")) == ({"r1"}, {"renamed"})
+
+
 def test_robot_that_invents_path_names_has_bounded_series(fleet):
     key, address = fleet.authorize_robot("r1"), fleet.allocate_address(socket.SOCK_STREAM)
     gateway, robot = fleet.start_gateway("--metrics", address), None

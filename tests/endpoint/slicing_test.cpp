@@ -54,22 +54,11 @@ TEST_F(SlicingTest, SampledTotalsCountAConnectionOnceWhenItEnds) {
   const std::size_t delivered_count = fleet.gateways[0].deliveries.size();
   EXPECT_EQ(get_core().get_sampled_totals().datagrams.delivered, delivered_count);
 
-  const gateway::PeerChange revocation{*get_core().get_peer(PeerId{3}), false};
-  get_core().change_peers(fleet.get_time(), {&revocation, 1});
+  std::vector<Peer> robots = fleet.gateways[0].config.robots;
+  robots.erase(robots.begin() + 3);
+  ASSERT_TRUE(get_core().set_robots(fleet.get_time(), robots));
   EXPECT_FALSE(get_core().sample_statistics(fleet.get_time(), PeerId{3}));
   EXPECT_EQ(get_core().get_sampled_totals().datagrams.delivered, delivered_count);
-}
-
-TEST(PeerChangesTest, RevokesBeforeItAuthorizesAndOmitsWhatStays) {
-  const auto make_peer = [](std::string name, std::uint8_t key_byte) {
-    return Peer{std::move(name), PublicKey{{std::byte{key_byte}}}};
-  };
-  const std::vector previous{make_peer("kept", 1), make_peer("rekeyed", 2), make_peer("old", 3)};
-  const std::vector next{make_peer("renamed", 3), make_peer("kept", 1), make_peer("rekeyed", 4)};
-  using gateway::PeerChange;
-  EXPECT_THAT(gateway::list_peer_changes(previous, next),
-              testing::ElementsAre(PeerChange{previous[1], false}, PeerChange{previous[2], false},
-                                   PeerChange{next[0], true}, PeerChange{next[2], true}));
 }
 
 }  // namespace

@@ -95,7 +95,9 @@ class FakeGateway : public api::InternalGateway {
 
   MOCK_METHOD(void, set_transmission_observer, (TransmissionObserver), (override));
   MOCK_METHOD(void, set_event_observer, (const EventObserver&), (override));
-  MOCK_METHOD(void, change_peers, (std::span<const gateway::PeerChange>), (override));
+  MOCK_METHOD(void, change_peers,
+              (const gateway::SharedPeerDirectory&, std::span<const gateway::PeerChange>),
+              (override));
   MOCK_METHOD(std::optional<ConnectionStatistics>, sample_statistics, (PeerId), (override));
   MOCK_METHOD(std::optional<LinkUsage>, sample_link_usage, (const LinkUsage*), (override));
   MOCK_METHOD(void, set_readiness, (const ChannelReadiness&), (override));

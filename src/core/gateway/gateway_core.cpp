@@ -16,8 +16,10 @@ constexpr Duration kDepartureExtension = std::chrono::seconds{1};
 
 class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
  public:
-  GatewayCoreImpl(const GatewayCoreConfig& config, RandomSource& random)
+  GatewayCoreImpl(const GatewayCoreConfig& config, SharedPeerDirectory directory,
+                  RandomSource& random)
       : BasicCore(random, config.policy.stated_clock_error, config.robot_count),
+        robots_(std::move(directory)),
         publisher_(derive_public_key(config.private_keys.front()), robots_, random),
         load_(get_load_monitor(), get_sessions(), random),
         rebalancer_(get_sessions(), load_, get_active_session_count(), config.worker_count),
@@ -35,7 +37,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
                session == nullptr) {
       count_drop(listener_.handle_packet(now, packet, *view));
     } else if (session->is_activated_by_peer()) {
-      activate_standby(now, robots_[session->get_peer()]);
+      activate_standby(now, robots_.find_or_create_record(session->get_peer()));
     } else if (session->get_service_meter().is_update_due(now) && session->is_active() &&
                !session->is_operator()) {
       get_sessions().modify_session(now, session->get_id(), [&](endpoint::Session& robot_session) {
@@ -88,7 +90,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
       count_refusals(RefusalReason::invalid_argument, batch.size());
       return tl::unexpected{Refusal{RefusalReason::invalid_argument}};
     }
-    return send_to(now, robots_[robot].destination, batch, options);
+    return send_to(now, robots_.find_or_create_record(robot).destination, batch, options);
   }
 
   [[nodiscard]] SendRate get_send_rate(TimePoint now, PeerId robot) const override {
@@ -177,7 +179,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   }
 
   [[nodiscard]] const Peer* get_peer(PeerId peer) const override {
-    return robots_.contains(peer) ? &robots_[peer].identity : nullptr;
+    return robots_.contains(peer) ? &robots_.get_identity(peer) : nullptr;
   }
 
   Result<void> set_profile(TimePoint now, PeerId robot, Profile profile) override {
@@ -195,14 +197,17 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   }
 
   Result<void> set_robots(TimePoint now, const std::vector<Peer>& robots) override {
-    return robots_.list_changes(robots).map(
-        [&](const std::vector<PeerChange>& changes) { change_peers(now, changes); });
+    return robots_.get_directory().replace_peers(robots).map([&](const SharedPeerDirectory& next) {
+      change_peers(now, next, next->list_changes(robots_.get_directory()));
+    });
   }
 
-  void change_peers(TimePoint now, std::span<const PeerChange> changes) override {
+  void change_peers(TimePoint now, const SharedPeerDirectory& directory,
+                    std::span<const PeerChange> changes) override {
+    robots_.set_directory(directory);
     for (const PeerChange& change : changes) {
-      const PeerId robot = robots_.apply_change(change);
-      if (!change.is_authorized) {
+      robots_.apply_change(change);
+      if (const PeerId robot = change.peer; !change.is_authorized) {
         listener_.cancel_handshake(robot);
         for (const ConnectionId id :
              {robots_[robot].destination.connection_id, robots_[robot].standby_id}) {
@@ -306,7 +311,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     }
     if (!get_sessions().modify_session(now, robots_[robot].destination.connection_id, operation)) {
       return make_error(ErrorCode::not_connected, "the robot '{}' is not connected",
-                        robots_[robot].identity.name);
+                        robots_.get_identity(robot).name);
     }
     return {};
   }
@@ -342,14 +347,17 @@ Result<void> validate_config(const GatewayCoreConfig& config) {
 
 }  // namespace
 
-Result<std::unique_ptr<GatewayCore>> make_gateway_core(TimePoint now,
+Result<std::unique_ptr<GatewayCore>> make_gateway_core(TimePoint /*now*/,
                                                        const GatewayCoreConfig& config,
                                                        RandomSource& random) {
   if (auto result = validate_config(config); !result) {
     return tl::unexpected{result.error()};
   }
-  std::unique_ptr<GatewayCore> core = std::make_unique<GatewayCoreImpl>(config, random);
-  return core->set_robots(now, config.robots).map([&] { return std::move(core); });
+  const Result<SharedPeerDirectory> directory =
+      config.directory ? config.directory : PeerDirectory{}.replace_peers(config.robots);
+  return directory.map([&](const SharedPeerDirectory& peers) -> std::unique_ptr<GatewayCore> {
+    return std::make_unique<GatewayCoreImpl>(config, peers, random);
+  });
 }
 
 }  // namespace mpdgram::gateway

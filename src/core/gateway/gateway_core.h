@@ -13,7 +13,7 @@
 #include "base/robot_counters.h"
 #include "core/endpoint/endpoint_core.h"
 #include "core/gateway/epoch_history.h"
-#include "core/gateway/peer_changes.h"
+#include "core/gateway/peer_directory.h"
 #include "core/gateway/service_monitor.h"
 #include "core/gateway/service_states.h"
 #include "core/membership/signed_list.h"
@@ -28,7 +28,7 @@ inline constexpr std::size_t kMaxWorkerCount = 256;
 struct GatewayCoreConfig {
   /// The current key, followed by previous keys that are still accepted.
   std::vector<PrivateKey> private_keys;
-  std::vector<Peer> robots;
+  std::vector<Peer> robots;  ///< Used only if `directory` is null.
   std::vector<SocketAddress> advertised_addresses;
   std::size_t max_connections = kDefaultMaxConnections;
   TransportPolicy policy;
@@ -41,6 +41,8 @@ struct GatewayCoreConfig {
   std::shared_ptr<std::atomic<std::uint32_t>> robot_count;
   /// Shared by all workers of one gateway. If null, the core has its own.
   std::shared_ptr<ServiceMonitor> service_monitor;
+  /// The robots and operators, for any number of workers. If null, the core makes its own.
+  SharedPeerDirectory directory;
 };
 
 /// The core of mpdgram::Gateway, which documents the operations.
@@ -75,7 +77,8 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual Result<void> set_weight(TimePoint now, PeerId robot, unsigned weight) = 0;
   [[nodiscard]] virtual Result<void> set_robots(TimePoint now, const std::vector<Peer>& robots) = 0;
   /// See api::InternalGateway.
-  virtual void change_peers(TimePoint now, std::span<const PeerChange> changes) = 0;
+  virtual void change_peers(TimePoint now, const SharedPeerDirectory& directory,
+                            std::span<const PeerChange> changes) = 0;
   [[nodiscard]] virtual std::optional<ConnectionStatistics> sample_statistics(TimePoint now,
                                                                               PeerId robot) = 0;
   [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;

@@ -95,15 +95,17 @@ std::optional<DropReason> GatewayListPublisher::handle_part_request(TimePoint no
       !handshake::has_valid_mac(ticket->header_key, packet.bytes)) {
     return DropReason::unauthenticated;
   }
-  RobotRecord& robot = robots_[ticket->robot];
-  if (!robot.is_authorized) {
+  if (!robots_.is_authorized(ticket->robot)) {
     return DropReason::unauthorized_key;
   }
+  RobotRecord& robot = robots_.find_or_create_record(ticket->robot);
   if (windows_.size() == kMaxWindowCount ||
       !robot.part_request_limiter.take_token(now, kPartRequestLimit)) {
     return DropReason::rate_limited;
   }
-  query_count_ += request->first_index == 0 && robot.identity.role == PeerRole::robot ? 1 : 0;
+  query_count_ +=
+      request->first_index == 0 && robots_.get_identity(ticket->robot).role == PeerRole::robot ? 1
+                                                                                               : 0;
   // If the list has changed since the query, the robot's download times out, and it asks again.
   if (request->digest == list_.id.digest && request->parts.any()) {
     windows_.push_back({packet.route, view.header.connection_id,

@@ -259,8 +259,8 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
         {is_accepting_ ? handshake::RejectionCode::full : handshake::RejectionCode::draining});
     return DropReason::gateway_full;
   }
-  RobotRecord& record = robots_[*robot];
-  if (const auto epoch = find_epoch_to_exceed(record, payload)) {
+  const RobotRecord& record = robots_.find_or_create_record(*robot);
+  if (const auto epoch = find_epoch_to_exceed(*robot, payload)) {
     send_rejection({handshake::RejectionCode::stale_epoch, *epoch});
     // An epoch is also behind the clock if the robot has merely waited for a link.
     return payload.epoch <= record.highest_epoch ? std::optional{DropReason::stale_epoch}
@@ -277,7 +277,7 @@ std::optional<DropReason> Listener::limit_handshakes(const Input& input,
                                                      const AuthenticatedRequest& request,
                                                      PeerId robot) {
   const handshake::RequestPayload& payload = request.content.payload;
-  RobotRecord& record = robots_[robot];
+  RobotRecord& record = robots_.find_or_create_record(robot);
   const Freshness freshness =
       payload.epoch > record.highest_requested_epoch ? Freshness::fresh : Freshness::overtaken;
   RateLimiter& limiter = record.handshake_limiters[static_cast<std::size_t>(freshness)];
@@ -322,11 +322,12 @@ std::optional<handshake::Rejection> Listener::check_instance(const Input& input,
                                   std::min<std::int64_t>(delay.count(), UINT16_MAX))};
 }
 
-std::optional<Epoch> Listener::find_epoch_to_exceed(RobotRecord& robot,
+std::optional<Epoch> Listener::find_epoch_to_exceed(PeerId peer,
                                                     const handshake::RequestPayload& payload) {
+  RobotRecord& robot = robots_.find_or_create_record(peer);
   Epoch clock_epoch = 0;
   if (epoch_history_ != nullptr) {
-    robot.highest_epoch = epoch_history_->get_highest_epoch(robot.identity.public_key);
+    robot.highest_epoch = epoch_history_->get_highest_epoch(robots_.get_identity(peer).public_key);
     clock_epoch = payload.is_epoch_unverified ? epoch_history_->read_clock_epoch() : Epoch{};
   }
   if (payload.epoch > robot.highest_epoch && payload.epoch + kMaxFirstEpochAgeMs >= clock_epoch) {
@@ -373,7 +374,7 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
                                          .greatest_sent = number,
                                          .received = header.sequence_number,
                                          .features = request.features};
-  const Peer& identity = robots_[robot].identity;
+  const Peer& identity = robots_.get_identity(robot);
   endpoint::SessionSetup setup{config,
                                secret,
                                subflow,
@@ -424,8 +425,8 @@ std::optional<DropReason> Listener::handle_confirmation(const Input& input,
     return drop_reason;
   }
   // The robot has the new keys, so its Request was neither replayed nor forged.
-  RobotRecord& robot = robots_[setup.config.transfer.peer];
-  record_epoch(robot, setup.config.transfer.epoch);
+  RobotRecord& robot = robots_.find_or_create_record(setup.config.transfer.peer);
+  record_epoch(setup.config.transfer.peer, setup.config.transfer.epoch);
   sessions_.abort_session(now, std::exchange(robot.standby_id, id), ResetReason::superseded);
   connection.advertise_addresses(now, advertised_addresses_);
   publisher_.announce_list(session);
@@ -434,14 +435,15 @@ std::optional<DropReason> Listener::handle_confirmation(const Input& input,
   return std::nullopt;
 }
 
-void Listener::record_epoch(RobotRecord& robot, Epoch epoch) {
+void Listener::record_epoch(PeerId peer, Epoch epoch) {
+  RobotRecord& robot = robots_.find_or_create_record(peer);
   robot.highest_requested_epoch = epoch;
   if (epoch > handshake::kMaxRememberedEpoch) {
     return;
   }
   robot.highest_epoch = epoch;
   if (epoch_history_ != nullptr) {
-    epoch_history_->record_epoch(robot.identity.public_key, epoch);
+    epoch_history_->record_epoch(robots_.get_identity(peer).public_key, epoch);
   }
 }
 

@@ -60,7 +60,7 @@ class Listener {
   void demand_cookie(const Input& input);
   std::optional<DropReason> admit_robot(const Input& input, const AuthenticatedRequest& request);
   /// Updates the highest epoch of `robot`. Returns nothing unless the epoch of `payload` is stale.
-  [[nodiscard]] std::optional<Epoch> find_epoch_to_exceed(RobotRecord& robot,
+  [[nodiscard]] std::optional<Epoch> find_epoch_to_exceed(PeerId peer,
                                                           const handshake::RequestPayload& payload);
   /// Returns a rejection if a process other than `instance` may be using the robot's connection.
   [[nodiscard]] std::optional<handshake::Rejection> check_instance(const Input& input,
@@ -75,7 +75,7 @@ class Listener {
                       const SocketAddress& validated_host);
   void send_response(const Input& input, const HalfOpenHandshake& handshake);
   std::optional<DropReason> handle_confirmation(const Input& input, HalfOpenHandshake& handshake);
-  void record_epoch(RobotRecord& robot, Epoch epoch);
+  void record_epoch(PeerId peer, Epoch epoch);
   void send_stateless_reset(const Input& input);
   void send_unauthenticated_reply(const Input& input, const handshake::HandshakePacket& reply);
 

@@ -1,17 +1,16 @@
 #pragma once
 
-#include <deque>
-#include <map>
+#include <vector>
+
+#include <absl/container/node_hash_map.h>
 
 #include "core/endpoint/basic_core.h"
-#include "core/gateway/peer_changes.h"
+#include "core/gateway/peer_directory.h"
 
 namespace mpdgram::gateway {
 
-/// What a gateway keeps about a robot, whether or not it is connected.
+/// What a worker keeps about a robot that it has dealt with, whether or not it is connected.
 struct RobotRecord {
-  Peer identity;
-  bool is_authorized = true;
   /// The greatest epoch of a confirmed handshake. A Request that does not exceed it is a replay, or
   /// comes from a robot that has lost its counter.
   Epoch highest_epoch = 0;
@@ -25,36 +24,38 @@ struct RobotRecord {
   ConnectionId standby_id{};
 };
 
-/// Every robot that a gateway has ever authorized. A PeerId stands for one name and key: a robot
-/// keeps it across a revocation, and gets a new one if either changes.
+/// One worker's view of a PeerDirectory, with a RobotRecord for each robot that needs one.
 class RobotRegistry {
  public:
-  /// Returns the changes after which exactly `robots` are authorized. A list with an empty or
-  /// repeated name or a repeated key is an error.
-  [[nodiscard]] Result<std::vector<PeerChange>> list_changes(const std::vector<Peer>& robots) const;
-  PeerId apply_change(const PeerChange& change);
+  explicit RobotRegistry(SharedPeerDirectory directory);
+
+  [[nodiscard]] const PeerDirectory& get_directory() const { return *directory_; }
+  /// Adopts a successor of the directory. Its revocations apply at once, and each authorization
+  /// with its apply_change, so that the caller can first end the connections of a name or key.
+  void set_directory(SharedPeerDirectory directory);
+  void apply_change(const PeerChange& change);
 
   /// These two find only authorized robots.
   [[nodiscard]] std::optional<PeerId> find_by_key(const PublicKey& key) const;
   [[nodiscard]] std::optional<PeerId> find_by_name(std::string_view name) const;
 
-  [[nodiscard]] std::size_t size() const { return records_.size(); }
   [[nodiscard]] bool contains(PeerId robot) const {
-    return static_cast<std::size_t>(robot) < records_.size();
+    return static_cast<std::size_t>(robot) < directory_->size();
   }
-  /// References stay valid for the life of the registry.
-  RobotRecord& operator[](PeerId robot) { return records_[static_cast<std::size_t>(robot)]; }
-  const RobotRecord& operator[](PeerId robot) const {
-    return records_[static_cast<std::size_t>(robot)];
+  [[nodiscard]] bool is_authorized(PeerId robot) const {
+    return directory_->is_authorized(robot) && is_enabled_[static_cast<std::size_t>(robot)];
   }
+  /// The references of these three stay valid for the life of the registry.
+  [[nodiscard]] const Peer& get_identity(PeerId robot) const { return directory_->get_peer(robot); }
+  [[nodiscard]] RobotRecord& find_or_create_record(PeerId robot);
+  /// Returns a record with default values if `robot` has none.
+  const RobotRecord& operator[](PeerId robot) const;
 
  private:
-  PeerId find_or_create_record(const Peer& robot);
-
-  std::deque<RobotRecord> records_;
-  /// The latest record of each key, authorized or not.
-  std::map<PublicKey, PeerId> ids_by_key_;
-  std::map<std::string, PeerId, std::less<>> authorized_ids_by_name_;
+  SharedPeerDirectory directory_;
+  std::vector<bool> is_enabled_;  ///< By PeerId: the state after the applied changes.
+  absl::node_hash_map<PeerId, RobotRecord> records_;
+  RobotRecord default_record_;
 };
 
 }  // namespace mpdgram::gateway

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include <boost/algorithm/string/classification.hpp>
-#include <boost/algorithm/string/split.hpp>
+#include <absl/strings/str_split.h>
 
 #include "base/error.h"
 #include "base/quote.h"
@@ -15,14 +14,12 @@ namespace mpdgram::daemon {
 namespace {
 
 constexpr std::string_view kSupervisorField = "supervisor";
-constexpr std::string_view kSeparators = " \t";
 
 }  // namespace
 
 std::vector<std::string> split_peer_fields(std::string_view line) {
-  std::vector<std::string> fields;
-  boost::split(fields, line, boost::is_any_of(kSeparators), boost::token_compress_on);
-  return fields;
+  return absl::StrSplit(absl::string_view{line.data(), line.size()}, absl::ByAnyChar{" \t"},
+                        absl::SkipEmpty{});
 }
 
 Result<Peer> parse_peer_line(std::string_view line, PeerFileKind kind) {

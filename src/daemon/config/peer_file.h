@@ -22,6 +22,10 @@ enum class PeerFileKind : std::uint8_t { robots, operators };
 struct PeerFile {
   std::filesystem::path path;
   Result<std::string> text;
+
+  [[nodiscard]] const std::string& get_text_or_error() const {
+    return text ? *text : text.error().message;
+  }
 };
 
 /// An empty `path` has an empty text.

@@ -1,10 +1,10 @@
 #include "daemon/config/peer_file_watcher.h"
 
 #include <algorithm>
-#include <iterator>
-#include <set>
-#include <sstream>
 #include <utility>
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
 
 namespace mpdgram::daemon {
 
@@ -20,12 +20,16 @@ const PeerFile& PeerFileWatcher::poll_file(const std::vector<Peer>& peers, bool 
     return accepted_file_;
   }
   PeerFile file{accepted_file_.path, std::move(*result)};
-  const std::string text = file.text ? *file.text : file.text.error().message;
-  if (std::exchange(observed_text_, text) == text || is_requested) {
+  const std::string& text = file.get_text_or_error();
+  if (text == (observed_text_ ? *observed_text_ : accepted_file_.get_text_or_error()) ||
+      is_requested) {
+    observed_text_.reset();
     candidate_text_.reset();
-    accepted_file_ = std::move(file);
-    accepted_inode_ = reader_.get_inode();
-  } else if (file.text) {
+    accept_text(std::move(file.text), reader_.get_inode());
+    return accepted_file_;
+  }
+  observed_text_ = text;
+  if (file.text) {
     const std::string complete_lines = text.substr(0, text.rfind('\n') + 1);
     const auto previous_keys =
         std::exchange(missing_keys_, list_missing_keys(peers, complete_lines));
@@ -35,11 +39,17 @@ const PeerFile& PeerFileWatcher::poll_file(const std::vector<Peer>& peers, bool 
       poll_count_ = 0;
     }
     if (candidate_text_ && ++poll_count_ == kMinPollCount) {
-      accepted_file_.text = *std::exchange(candidate_text_, std::nullopt);
-      accepted_inode_ = candidate_inode_;
+      accept_text(*std::exchange(candidate_text_, std::nullopt), candidate_inode_);
     }
   }
   return accepted_file_;
+}
+
+void PeerFileWatcher::accept_text(Result<std::string> text, std::uint64_t inode) {
+  PeerFile file{accepted_file_.path, std::move(text)};
+  change_count_ += file.get_text_or_error() != accepted_file_.get_text_or_error() ? 1 : 0;
+  accepted_file_ = std::move(file);
+  accepted_inode_ = inode;
 }
 
 bool PeerFileWatcher::may_be_incomplete(const std::vector<Peer>& peers) const {
@@ -54,8 +64,8 @@ bool PeerFileWatcher::may_be_incomplete(const std::vector<Peer>& peers) const {
 
 std::vector<PublicKey> PeerFileWatcher::list_missing_keys(const std::vector<Peer>& peers,
                                                           const std::string& text) const {
-  std::istringstream stream{text};
-  const std::set<std::string> words{std::istream_iterator<std::string>{stream}, {}};
+  const absl::flat_hash_set<absl::string_view> words =
+      absl::StrSplit(text, absl::ByAnyChar{" \t\n\v\f\r"});
   std::vector<PublicKey> keys;
   for (const Peer& peer : peers) {
     if (get_file_kind(peer) == kind_ && !words.contains(to_string(peer.public_key))) {

@@ -26,9 +26,12 @@ class PeerFileWatcher {
   /// Reads the file, and returns the content that counts. If `is_requested`, that is the present
   /// one.
   [[nodiscard]] const PeerFile& poll_file(const std::vector<Peer>& peers, bool is_requested);
+  /// Returns how often the content that counts has changed.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
   [[nodiscard]] std::string get_stall_error() const { return reader_.get_stall_error(); }
 
  private:
+  void accept_text(Result<std::string> text, std::uint64_t inode);
   [[nodiscard]] std::vector<PublicKey> list_missing_keys(const std::vector<Peer>& peers,
                                                          const std::string& text) const;
   [[nodiscard]] bool may_be_incomplete(const std::vector<Peer>& peers) const;
@@ -36,7 +39,9 @@ class PeerFileWatcher {
   BackgroundFileReader reader_;
   PeerFileKind kind_;
   PeerFile accepted_file_;
-  std::optional<std::string> observed_text_;  ///< Or the error message.
+  std::uint64_t change_count_ = 0;
+  /// The latest text or error message, unless `accepted_file_` has it.
+  std::optional<std::string> observed_text_;
   std::vector<PublicKey> missing_keys_;
   std::uint64_t accepted_inode_ = 0;
   std::optional<std::string> candidate_text_;

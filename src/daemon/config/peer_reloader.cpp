@@ -16,10 +16,6 @@ namespace {
 /// Bounds the size of a log message and of the status.
 constexpr std::size_t kMaxReportedErrorCount = 5;
 
-const std::string& get_text_or_error(const PeerFile& file) {
-  return file.text ? *file.text : file.text.error().message;
-}
-
 void remove_new_keys(std::vector<Peer>& peers, const std::vector<Peer>& previous_peers) {
   std::set<PublicKey> previous_keys;
   for (const Peer& peer : previous_peers) {
@@ -49,11 +45,11 @@ PeerReloader::PeerReloader(std::filesystem::path robots_path, std::filesystem::p
 std::optional<std::vector<Peer>> PeerReloader::poll_peers(bool is_requested) {
   const PeerFile& robots = robots_watcher_.poll_file(peers_, is_requested);
   const PeerFile& operators = operators_watcher_.poll_file(peers_, is_requested);
-  if (!is_requested && loaded_texts_ && get_text_or_error(robots) == loaded_texts_->first &&
-      get_text_or_error(operators) == loaded_texts_->second) {
+  const std::uint64_t change_count =
+      robots_watcher_.get_change_count() + operators_watcher_.get_change_count();
+  if (std::exchange(loaded_change_count_, change_count) == change_count && !is_requested) {
     return std::nullopt;
   }
-  loaded_texts_ = {get_text_or_error(robots), get_text_or_error(operators)};
   const bool is_emptied =
       !is_requested && robots.text && robots.text->empty() && count_robots(peers_) > 0;
   const PeerFile rejected_robots{
@@ -63,7 +59,7 @@ std::optional<std::vector<Peer>> PeerReloader::poll_peers(bool is_requested) {
   if (const auto valid = validate_peers_(update.peers); !valid) {
     remove_new_keys(update.peers, peers_);
     update.errors.insert(update.errors.begin(), "no key is added: " + valid.error().message);
-    loaded_texts_.reset();
+    loaded_change_count_.reset();
   }
   const std::string previous_error = std::exchange(error_, summarize_errors(update.errors));
   if (!error_.empty() && (is_requested || error_ != previous_error)) {

@@ -34,7 +34,8 @@ class PeerReloader {
   PeerFileWatcher operators_watcher_;
   std::vector<Peer> peers_;
   Validator validate_peers_;
-  std::optional<std::pair<std::string, std::string>> loaded_texts_;  ///< Empty if rejected.
+  /// The sum of the watchers' counts at the latest reload. Empty if that was rejected.
+  std::optional<std::uint64_t> loaded_change_count_;
   std::string error_;
 };
 

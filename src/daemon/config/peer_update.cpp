@@ -1,8 +1,9 @@
 #include "daemon/config/peer_update.h"
 
 #include <algorithm>
-#include <map>
 #include <set>
+
+#include <absl/container/flat_hash_map.h>
 
 #include "base/error.h"
 #include "base/text_lines.h"
@@ -16,7 +17,8 @@ constexpr std::size_t kMinKeyFragmentSize = 20;
 /// A file that ends with other text may remove a quarter of its peers, from 1 up to this many.
 constexpr std::size_t kMaxDoubtfulRemovalCount = 8;
 
-using ScopedName = std::pair<PeerFileKind, std::string>;
+using ScopedName = std::pair<PeerFileKind, std::string_view>;
+using KeyBytes = decltype(PublicKey::bytes);
 
 struct PeerLine {
   const PeerFile* file = nullptr;
@@ -41,16 +43,20 @@ bool has_key_fragment(const PeerLine& line) {
 class PeerUpdater {
  public:
   explicit PeerUpdater(const std::vector<Peer>& previous_peers) : previous_peers_(previous_peers) {
+    previous_by_name_.reserve(previous_peers.size());
+    previous_by_key_.reserve(previous_peers.size());
     for (const Peer& peer : previous_peers) {
       previous_by_name_.emplace(ScopedName{get_file_kind(peer), peer.name}, &peer);
-      previous_by_key_.emplace(peer.public_key, &peer);
+      previous_by_key_.emplace(peer.public_key.bytes, &peer);
     }
   }
 
   void add_file(const PeerFile& file, PeerFileKind kind) {
     std::vector<PeerLine> lines;
     if (file.text) {
-      for (const TextLine& line : split_content_lines(*file.text)) {
+      const std::vector<TextLine> text_lines = split_content_lines(*file.text);
+      lines.reserve(text_lines.size());
+      for (const TextLine& line : text_lines) {
         lines.push_back({&file, kind, line, parse_peer_line(line.text, kind)});
       }
     }
@@ -60,16 +66,23 @@ class PeerUpdater {
       retain_file(file, kind,
                   fmt::format("{}: {}; the file may be truncated", lines.back().format_location(),
                               lines.back().peer.error().message));
+    } else if (lines_.empty()) {
+      lines_ = std::move(lines);
     } else {
       std::ranges::move(lines, std::back_inserter(lines_));
     }
   }
 
   PeerUpdate finish_update() {
+    lines_by_name_.reserve(lines_.size());
+    lines_by_key_.reserve(lines_.size());
+    update_.peers.reserve(lines_.size());
     for (const bool is_unchanged_pass : {true, false}) {
       for (PeerLine& line : lines_) {
         if (line.peer && is_unchanged(*line.peer) == is_unchanged_pass) {
-          line.peer = claim_identity(*line.peer, line).map([&] { return *line.peer; });
+          if (const auto claimed = claim_identity(*line.peer, line); !claimed) {
+            line.peer = tl::unexpected{claimed.error()};
+          }
         }
       }
     }
@@ -85,7 +98,7 @@ class PeerUpdater {
 
  private:
   [[nodiscard]] bool is_unchanged(const Peer& peer) const {
-    const auto previous = previous_by_key_.find(peer.public_key);
+    const auto previous = previous_by_key_.find(peer.public_key.bytes);
     return previous != previous_by_key_.end() && *previous->second == peer;
   }
 
@@ -97,7 +110,8 @@ class PeerUpdater {
   [[nodiscard]] std::vector<const Peer*> find_previous_peers(const PeerLine& line) const {
     std::vector<const Peer*> peers;
     const std::string_view text = line.content.text;
-    if (const auto entry = previous_by_name_.find({line.kind, split_peer_fields(text).front()});
+    const std::string name = split_peer_fields(text).front();
+    if (const auto entry = previous_by_name_.find(ScopedName{line.kind, name});
         entry != previous_by_name_.end()) {
       peers.push_back(entry->second);
     }
@@ -105,7 +119,7 @@ class PeerUpdater {
     for (std::size_t index = text.find('=', kPaddingOffset); index != std::string_view::npos;
          index = text.find('=', index + 1)) {
       const auto key = parse_public_key(text.substr(index - kPaddingOffset, crypto::kKeyTextSize));
-      const auto entry = key ? previous_by_key_.find(*key) : previous_by_key_.end();
+      const auto entry = key ? previous_by_key_.find(key->bytes) : previous_by_key_.end();
       if (entry != previous_by_key_.end() && get_file_kind(*entry->second) == line.kind) {
         peers.push_back(entry->second);
       }
@@ -160,27 +174,27 @@ class PeerUpdater {
     update_.errors.push_back(std::move(error));
   }
 
-  /// Reserves the name and the key of `peer` for `line`.
+  /// Reserves the name and the key of `peer` for `line`. After a success, `peer` must not change.
   Result<void> claim_identity(const Peer& peer, const PeerLine& line) {
-    ScopedName name{line.kind, peer.name};
+    const ScopedName name{line.kind, peer.name};
     if (const auto owner = lines_by_name_.find(name); owner != lines_by_name_.end()) {
       return make_error("the name {} is already listed at {}", peer.name,
                         owner->second->format_location());
     }
-    if (const auto [owner, is_new] = lines_by_key_.emplace(peer.public_key, &line); !is_new) {
+    if (const auto [owner, is_new] = lines_by_key_.emplace(peer.public_key.bytes, &line); !is_new) {
       return make_error("the key of {} is already listed at {}", peer.name,
                         owner->second->format_location());
     }
-    lines_by_name_.emplace(std::move(name), &line);
+    lines_by_name_.emplace(name, &line);
     return {};
   }
 
   const std::vector<Peer>& previous_peers_;
-  std::map<ScopedName, const Peer*> previous_by_name_;
-  std::map<PublicKey, const Peer*> previous_by_key_;
+  absl::flat_hash_map<ScopedName, const Peer*> previous_by_name_;
+  absl::flat_hash_map<KeyBytes, const Peer*> previous_by_key_;
   std::vector<PeerLine> lines_;
-  std::map<ScopedName, const PeerLine*> lines_by_name_;
-  std::map<PublicKey, const PeerLine*> lines_by_key_;
+  absl::flat_hash_map<ScopedName, const PeerLine*> lines_by_name_;
+  absl::flat_hash_map<KeyBytes, const PeerLine*> lines_by_key_;
   PeerUpdate update_;
 };
 

@@ -1,5 +1,6 @@
 // Assembles a gateway process from its workers.
 
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -43,8 +44,10 @@ Result<std::size_t> reserve_descriptors(const GatewayServiceConfig& config,
 
 class GatewayDaemon {
  public:
-  GatewayDaemon(const GatewayServiceConfig& config, Supervisor supervisor)
+  GatewayDaemon(const GatewayServiceConfig& config, gateway::SharedPeerDirectory directory,
+                Supervisor supervisor)
       : context_{config, SharedChannelState{config.endpoint.state_directory}},
+        peers_(std::move(directory)),
         reloader_(config.robots_path, config.operators_path, config.endpoint.robots,
                   [this](const auto& peers) { return divide_descriptors(peers); }),
         list_reloader_(config.gateways_path, membership::get_fleet_identity(config.endpoint),
@@ -108,16 +111,19 @@ class GatewayDaemon {
   FileErrors maintain_files(bool is_reload_requested) {
     if (auto peers = reloader_.poll_peers(is_reload_requested)) {
       context_.channels.ports.assign_ports(*peers, context_.config.channels);
-      const auto changes = std::make_shared<const std::vector<gateway::PeerChange>>(
-          gateway::list_peer_changes(*peers_, *peers));
-      peers_ = std::make_shared<const std::vector<Peer>>(std::move(*peers));
+      // The reloader has rejected what replace_peers would.
+      const auto previous = std::exchange(peers_, peers_->replace_peers(*peers).value());
+      const auto changes =
+          std::make_shared<const std::vector<gateway::PeerChange>>(peers_->list_changes(*previous));
       for (std::size_t index = 0; index < services_.size(); ++index) {
-        supervisor_.get_worker(index).post_sliced_task(
-            [service = services_[index], changes, rest = std::span{*changes}]() mutable {
-              rest = service->change_peers(rest);
-              return rest.empty();
-            });
+        supervisor_.get_worker(index).post_sliced_task([service = services_[index],
+                                                        directory = peers_, changes,
+                                                        rest = std::span{*changes}]() mutable {
+          rest = service->change_peers(directory, rest);
+          return rest.empty();
+        });
       }
+      ::malloc_trim(0);  // Parsing 100,000 keys leaves 30 MiB of free heap.
     }
     if (const auto list = list_reloader_.poll_list(is_reload_requested)) {
       for (std::size_t index = 0; index < services_.size(); ++index) {
@@ -131,9 +137,7 @@ class GatewayDaemon {
   }
 
   GatewayContext context_;
-  /// As posted to the workers.
-  SharedPeerList peers_ =
-      std::make_shared<const std::vector<Peer>>(context_.config.endpoint.robots);
+  gateway::SharedPeerDirectory peers_;  ///< As posted to the workers.
   PeerReloader reloader_;
   GatewayListReloader list_reloader_;
   Supervisor supervisor_;
@@ -145,12 +149,15 @@ class GatewayDaemon {
 Result<void> run_gateway(const GatewayServiceConfig& config) {
   return Supervisor::open(DaemonRole::gateway, config.worker_count)
       .and_then([&](Supervisor supervisor) {
-        return reserve_descriptors(config, config.endpoint.robots)
-            .and_then([&](std::size_t /*spare_count*/) {
-              return api::open_socket_gateways(config.endpoint, config.worker_count, io::Clock{});
+        auto peers = gateway::PeerDirectory{}.replace_peers(config.endpoint.robots);
+        return check_all(peers, reserve_descriptors(config, config.endpoint.robots))
+            .and_then([&] {
+              return api::open_socket_gateways(config.endpoint, config.worker_count, io::Clock{},
+                                               *peers);
             })
             .and_then([&](auto gateways) {
-              return GatewayDaemon{config, std::move(supervisor)}.run_workers(std::move(gateways));
+              return GatewayDaemon{config, std::move(*peers), std::move(supervisor)}.run_workers(
+                  std::move(gateways));
             });
       });
 }

@@ -48,13 +48,13 @@ void GatewayService::set_gateway_list(const membership::SignedList& list) {
 }
 
 std::span<const gateway::PeerChange> GatewayService::change_peers(
-    std::span<const gateway::PeerChange> changes) {
+    const gateway::SharedPeerDirectory& directory, std::span<const gateway::PeerChange> changes) {
   const auto slice = changes.first(std::min(changes.size(), kPeersPerSlice));
-  gateway_->change_peers(slice);
+  gateway_->change_peers(directory, slice);
   handle_readable(kGatewayToken);
   for (const gateway::PeerChange& change : slice) {
     // A name with a new key is a new peer, which needs the ports of the old one at once.
-    const std::string name = get_qualified_name(change.peer);
+    const std::string name = get_qualified_name(directory->get_peer(change.peer));
     const std::optional<PeerId> peer = gateway_->find_robot(name);
     auto entry = session_order_.lower_bound({name, PeerId{}});
     const bool has_session = entry != session_order_.end() && entry->first == name;

@@ -38,9 +38,9 @@ class GatewayService final : public Service, public PeerSender {
 
   /// Adds the endpoint, the mailbox and the application ports to the poller.
   [[nodiscard]] Result<void> add_descriptors();
-  /// Applies up to one slice of `changes` to the authorized robots and operators. Returns the rest.
+  /// Applies up to one slice of the `changes` that lead to `directory`. Returns the rest.
   [[nodiscard]] std::span<const gateway::PeerChange> change_peers(
-      std::span<const gateway::PeerChange> changes);
+      const gateway::SharedPeerDirectory& directory, std::span<const gateway::PeerChange> changes);
   void set_gateway_list(const membership::SignedList& list);
 
   void handle_readable(std::uint64_t token) override;

@@ -25,13 +25,18 @@ constexpr Duration kMaxMetricsAge = std::chrono::milliseconds{500};
 class Reporter {
  public:
   Reporter(const DaemonIdentity& identity, std::span<const std::unique_ptr<Worker>> workers,
-           SharedPeerList enrolled_peers)
+           gateway::SharedPeerDirectory enrolled_peers)
       : identity_(identity), snapshots_(workers), enrolled_peers_(std::move(enrolled_peers)) {}
 
-  void set_file_state(FileErrors errors, SharedPeerList enrolled_peers) {
+  void set_file_state(FileErrors errors, gateway::SharedPeerDirectory enrolled_peers) {
     const std::scoped_lock lock{mutex_};
     file_errors_ = std::move(errors);
     enrolled_peers_ = std::move(enrolled_peers);
+  }
+
+  [[nodiscard]] gateway::SharedPeerDirectory get_enrolled_peers() {
+    const std::scoped_lock lock{mutex_};
+    return enrolled_peers_;
   }
 
   void collect_snapshots() { snapshots_.collect_windows(Duration::zero()); }
@@ -53,7 +58,7 @@ class Reporter {
   TimePoint start_time_ = io::read_host_time();
   std::mutex mutex_;
   FileErrors file_errors_;
-  SharedPeerList enrolled_peers_;
+  gateway::SharedPeerDirectory enrolled_peers_;
 };
 
 std::string collect_metrics(Reporter& reporter,
@@ -63,6 +68,20 @@ std::string collect_metrics(Reporter& reporter,
     report.close_times = history->get_close_times();
   }
   return format_metrics(report);
+}
+
+MetricsPages make_metrics_pages(const std::shared_ptr<Reporter>& reporter,
+                                const SupervisorOptions& options) {
+  MetricsPages pages;
+  pages["/metrics"] = [reporter, close_history = options.close_history] {
+    return collect_metrics(*reporter, close_history);
+  };
+  if (options.identity.role == DaemonRole::gateway) {
+    pages["/metrics/enrolled"] = [reporter] {
+      return format_enrollment_metrics(*reporter->get_enrolled_peers());
+    };
+  }
+  return pages;
 }
 
 }  // namespace
@@ -100,12 +119,10 @@ Supervisor::~Supervisor() {
 Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
   const auto reporter =
       std::make_shared<Reporter>(options.identity, workers_, options.get_enrolled_peers());
-  const auto make_metrics = [reporter, close_history = options.close_history] {
-    return collect_metrics(*reporter, close_history);
-  };
-  auto metrics_server = options.metrics_address
-                            ? open_metrics_server(*options.metrics_address, make_metrics)
-                            : nullptr;
+  auto metrics_server =
+      options.metrics_address
+          ? open_metrics_server(*options.metrics_address, make_metrics_pages(reporter, options))
+          : nullptr;
   auto status_server = open_status_server(options.state_directory, [reporter] {
     return format_status_json(reporter->get_report(Duration::zero()));
   });

@@ -9,15 +9,13 @@ namespace {
 
 constexpr const char* kCloseFileName = "robot-closes";
 constexpr std::size_t kMaxCloseFileSize = 8 << 20;
-/// The window of `robot:mpdgram_lost` in alerts.yml.
-constexpr std::chrono::hours kCloseRetention{1};
 
 WallTime read_wall_time() {
   return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
 }
 
 CloseHistory::CloseTimes remove_expired_closes(CloseHistory::CloseTimes close_times) {
-  const TimePoint start_time = io::read_host_time() - kCloseRetention;
+  const TimePoint start_time = io::read_host_time() - CloseHistory::kRetention;
   std::erase_if(close_times, [&](const auto& entry) { return entry.second < start_time; });
   return close_times;
 }
@@ -33,7 +31,7 @@ CloseHistory::CloseTimes read_close_times(const std::filesystem::path& path) {
       return false;
     }
     if (const WallTime close_time{WallTime::duration{time_ms}};
-        close_time > wall_time - kCloseRetention && close_time <= wall_time) {
+        close_time > wall_time - CloseHistory::kRetention && close_time <= wall_time) {
       close_times[name] = now - (wall_time - close_time);
     }
     return true;

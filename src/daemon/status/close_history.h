@@ -15,6 +15,9 @@ class CloseHistory {
  public:
   using CloseTimes = std::map<std::string, TimePoint>;  ///< By robot name, in host time.
 
+  /// The window of `robot:mpdgram_lost` in alerts.yml.
+  static constexpr std::chrono::hours kRetention{1};
+
   explicit CloseHistory(const std::filesystem::path& state_directory);
 
   void handle_event(const Event& event, const std::string& robot_name);

@@ -166,4 +166,10 @@ std::string format_metrics(const StatusReport& report) {
   return prometheus::TextSerializer{}.Serialize(list.take_families());
 }
 
+std::string format_enrollment_metrics(const gateway::PeerDirectory& peers) {
+  FamilyList list;
+  add_enrollment_family(list, peers);
+  return prometheus::TextSerializer{}.Serialize(list.take_families());
+}
+
 }  // namespace mpdgram::daemon

@@ -79,12 +79,12 @@ std::string get_target_path(std::string target) {
   return target;
 }
 
-HttpResponse make_response(const std::function<std::string()>& format_metrics,
-                           const http::request_header<>& request) {
+HttpResponse make_response(const MetricsPages& pages, const http::request_header<>& request) {
   HttpResponse response;
+  const auto page = pages.find(get_target_path(std::string{request.target()}));
   if (request.method() == http::verb::unknown) {
     response.header.result(http::status::not_implemented);
-  } else if (get_target_path(std::string{request.target()}) != "/metrics") {
+  } else if (page == pages.end()) {
     response.header.result(http::status::not_found);
   } else if (request.method() != http::verb::get && request.method() != http::verb::head) {
     response.header.result(http::status::method_not_allowed);
@@ -92,7 +92,7 @@ HttpResponse make_response(const std::function<std::string()>& format_metrics,
   } else {
     response.header.set(http::field::content_type, "text/plain; version=0.0.4; charset=utf-8");
     response.header.set(http::field::vary, "Accept-Encoding");
-    response.body = format_metrics();
+    response.body = page->second();
     if (auto compressed = prefers_gzip(request) ? compress_gzip(response.body) : std::nullopt) {
       response.header.set(http::field::content_encoding, "gzip");
       response.body = std::move(*compressed);
@@ -113,7 +113,7 @@ std::string serialize_response(HttpResponse response, bool omits_body) {
 
 }  // namespace
 
-std::optional<std::string> answer_http_request(const std::function<std::string()>& format_metrics,
+std::optional<std::string> answer_http_request(const MetricsPages& pages,
                                                std::string_view request_text) {
   // Empty lines may precede a request.
   request_text.remove_prefix(std::min(request_text.find_first_not_of("\r\n"), request_text.size()));
@@ -133,7 +133,7 @@ std::optional<std::string> answer_http_request(const std::function<std::string()
                                : http::status::bad_request);
     return serialize_response(response, true);
   }
-  return serialize_response(make_response(format_metrics, parser.get()),
+  return serialize_response(make_response(pages, parser.get()),
                             parser.get().method() == http::verb::head);
 }
 

@@ -4,7 +4,6 @@
 
 #include "base/error.h"
 #include "daemon/common/logging.h"
-#include "daemon/status/metrics_response.h"
 #include "runtime/io/native_address.h"
 
 namespace mpdgram::daemon {
@@ -17,8 +16,8 @@ constexpr int kAcceptDeferralSeconds = 10;
 
 }  // namespace
 
-Result<std::unique_ptr<ResponseServer>> open_metrics_server(
-    const SocketAddress& address, std::function<std::string()> format_metrics) {
+Result<std::unique_ptr<ResponseServer>> open_metrics_server(const SocketAddress& address,
+                                                            MetricsPages pages) {
   io::NativeAddress native = io::to_native_address(address);
   socklen_t size = native.get_size();
   const auto listener = std::make_shared<const io::FileDescriptor>(
@@ -44,7 +43,7 @@ Result<std::unique_ptr<ResponseServer>> open_metrics_server(
         return io::FileDescriptor{
             accept4(listener->get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
       },
-      std::bind_front(answer_http_request, std::move(format_metrics)), kMaxMetricsConnectionCount});
+      std::bind_front(answer_http_request, std::move(pages)), kMaxMetricsConnectionCount});
 }
 
 }  // namespace mpdgram::daemon

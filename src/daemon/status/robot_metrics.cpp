@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/duration_math.h"
+#include "base/peer_name.h"
 #include "core/connection/path_name.h"
+#include "daemon/status/close_history.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -13,8 +16,8 @@ namespace {
 /// they continue from the same values.
 constexpr Duration kUsageExportDuration = std::chrono::minutes{10};
 
-/// What a gateway knows about one enrolled robot. After a replacement of the robot's key, several
-/// workers contribute.
+/// What a gateway knows about one enrolled robot that has been here. After a replacement of the
+/// robot's key, several workers contribute.
 struct RobotRow {
   const PeerReport* peer = nullptr;  ///< Null if the robot is not here, or has left in order.
   std::map<std::string_view, PathUsage> usage;
@@ -31,31 +34,43 @@ void add_usage(const LinkUsage& usage, bool is_recent, RobotRow& row) {
   }
 }
 
+bool is_enrolled_robot(const StatusReport& report, std::string_view name) {
+  const auto peer = report.enrolled_peers->find_by_name(name);
+  return peer && report.enrolled_peers->get_peer(*peer).role == PeerRole::robot;
+}
+
 RobotRows build_rows(const StatusReport& report) {
   RobotRows rows;
-  for (const Peer& peer : *report.enrolled_peers) {
-    if (peer.role == PeerRole::robot) {
-      rows.try_emplace(peer.name);
-    }
-  }
   // The peers are in order of health, so the best one of a name remains.
   for (const PeerReport& peer : report.peers) {
-    const auto row = rows.find(peer.snapshot->name);
-    if (row == rows.end()) {
-      continue;
-    }
-    if (peer.health != Health::closed) {
-      row->second.peer = &peer;
+    if (peer.health != Health::closed && is_enrolled_robot(report, peer.snapshot->name)) {
+      rows[peer.snapshot->name].peer = &peer;
     }
   }
   for (const auto& snapshot : report.snapshots) {
     for (const LinkUsage& usage : snapshot->link_usage) {
-      if (const auto row = rows.find(usage.robot_name); row != rows.end()) {
-        add_usage(usage, snapshot->time < usage.change_time + kUsageExportDuration, row->second);
+      if (is_enrolled_robot(report, usage.robot_name)) {
+        add_usage(usage, snapshot->time < usage.change_time + kUsageExportDuration,
+                  rows[usage.robot_name]);
       }
     }
   }
   return rows;
+}
+
+/// Returns the robots that have sent to this gateway recently, and are no longer enrolled.
+std::set<std::string_view> list_revoked_robots(const StatusReport& report) {
+  std::set<std::string_view> names;
+  for (const auto& snapshot : report.snapshots) {
+    for (const LinkUsage& usage : snapshot->link_usage) {
+      if (snapshot->time < usage.change_time + CloseHistory::kRetention &&
+          is_peer_name(usage.robot_name) &&  // An operator's qualified name is none.
+          !report.enrolled_peers->find_by_name(usage.robot_name)) {
+        names.insert(usage.robot_name);
+      }
+    }
+  }
+  return names;
 }
 
 /// Returns whether each path of a connected robot has a subflow that is not faulty.
@@ -178,18 +193,31 @@ void add_own_link_families(FamilyList& list, const StatusReport& report) {
 
 void add_fleet_families(FamilyList& list, const StatusReport& report) {
   const RobotRows rows = build_rows(report);
-  list.add_family("robot_enrolled", "1 for each robot in the robots file.");
-  for (const auto& [robot, row] : rows) {
+  list.add_family("enrolled_robots", "Robots in the robots file.")
+      .add_sample(report.enrolled_peers->get_robot_count());
+  list.add_family("robot_revoked", "1 if the robot was here in the past hour, and is revoked.");
+  for (const std::string_view robot : list_revoked_robots(report)) {
     list.add_sample(1, make_labels(robot));
   }
   list.add_family("robot_close_age_seconds", "Time since the robot closed its connection itself.");
   for (const auto& [robot, close_time] : report.close_times) {
-    if (rows.contains(robot)) {
+    if (is_enrolled_robot(report, robot)) {
       list.add_sample(std::max(to_seconds(report.time - close_time), 0.0), make_labels(robot));
     }
   }
   add_state_families(list, rows);
   add_usage_families(list, rows);
+}
+
+void add_enrollment_family(FamilyList& list, const gateway::PeerDirectory& peers) {
+  list.add_family("robot_enrolled", "1 for each robot in the robots file.");
+  for (std::size_t index = 0; index < peers.size(); ++index) {
+    const auto id = static_cast<PeerId>(index);
+    if (const Peer& peer = peers.get_peer(id);
+        peers.is_authorized(id) && peer.role == PeerRole::robot) {
+      list.add_sample(1, make_labels(peer.name));
+    }
+  }
 }
 
 }  // namespace mpdgram::daemon

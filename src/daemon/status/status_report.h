@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/endpoint/incident_detector.h"
+#include "core/gateway/peer_directory.h"
 #include "daemon/status/snapshot.h"
 
 namespace mpdgram::daemon {
@@ -49,8 +50,6 @@ struct PeerReport {
   std::vector<std::string> causes;  ///< Why `health` is not `ok`.
 };
 
-using SharedPeerList = std::shared_ptr<const std::vector<Peer>>;
-
 struct StatusReport {
   DaemonIdentity identity;
   TimePoint time;
@@ -64,7 +63,7 @@ struct StatusReport {
   std::vector<PeerReport> peers;      ///< By health, then by miss ratio, then by name.
   std::vector<ClientSnapshot> clients;
   std::vector<std::shared_ptr<const Snapshot>> snapshots;  ///< The latest of each worker.
-  SharedPeerList enrolled_peers;  ///< Only on a gateway: the robots and operators that it accepts.
+  gateway::SharedPeerDirectory enrolled_peers;             ///< Only on a gateway.
   std::map<std::string, TimePoint> close_times;  ///< For a gateway's metrics. See CloseHistory.
 };
 

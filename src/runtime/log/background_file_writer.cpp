@@ -14,8 +14,15 @@ constexpr std::chrono::seconds kMinWriteInterval{1};
 
 BackgroundFileWriter::BackgroundFileWriter(std::filesystem::path path,
                                            std::function<std::string()> format_content)
+    : BackgroundFileWriter(std::move(path), [format = std::move(format_content)](
+                                                const std::filesystem::path& file_path) {
+        const std::string content = format();
+        return replace_file_durably(file_path, std::as_bytes(std::span{content}));
+      }) {}
+
+BackgroundFileWriter::BackgroundFileWriter(std::filesystem::path path, WriteFunction write_file)
     : path_(std::move(path)),
-      format_content_(std::move(format_content)),
+      write_file_(std::move(write_file)),
       thread_(io::start_background_thread(
           [this](const std::stop_token& stop_token) { serve_requests(stop_token); })) {}
 
@@ -42,8 +49,7 @@ void BackgroundFileWriter::serve_requests(const std::stop_token& stop_token) {
     is_write_requested_ = false;
     is_writing_ = true;
     lock.unlock();
-    const std::string content = format_content_();
-    const auto result = log::replace_file_durably(path_, std::as_bytes(std::span{content}));
+    const auto result = write_file_(path_);
     failure_reporter.handle_result(result);
     lock.lock();
     is_writing_ = false;

@@ -7,13 +7,19 @@
 #include <string>
 #include <thread>
 
+#include "mpdgram/result.h"
+
 namespace mpdgram::log {
 
-/// Replaces a small file durably on its own thread, at most once per second, and repeats a failed
+/// Writes a file on its own thread, at most once per second, and repeats a failed
 /// write. Only the destructor waits for the disk. Thread-safe.
 class BackgroundFileWriter {
  public:
-  /// `format_content` runs on the writer's thread before each write.
+  using WriteFunction = std::function<Result<void>(const std::filesystem::path&)>;
+
+  /// `write_file` runs on the writer's thread.
+  BackgroundFileWriter(std::filesystem::path path, WriteFunction write_file);
+  /// Each write replaces the file durably with the result of `format_content`.
   BackgroundFileWriter(std::filesystem::path path, std::function<std::string()> format_content);
 
   void request_write();
@@ -26,7 +32,7 @@ class BackgroundFileWriter {
   void serve_requests(const std::stop_token& stop_token);
 
   std::filesystem::path path_;
-  std::function<std::string()> format_content_;
+  WriteFunction write_file_;
   mutable std::mutex mutex_;
   std::condition_variable_any request_condition_;
   bool is_write_requested_ = false;
