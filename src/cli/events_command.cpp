@@ -52,11 +52,14 @@ int run_events(const EventsArguments& arguments) {
   if (arguments.query.since > arguments.query.until) {
     return report_error({"--since is later than --until"});
   }
-  const auto result = timeline::read_timeline(arguments.paths, arguments.query);
+  auto result = timeline::read_timeline(arguments.paths, arguments.query);
   if (!result) {
     return report_error(result.error());
   }
-  (arguments.is_json ? timeline::write_json : timeline::write_text)(std::cout, *result);
+  const auto write_timeline = arguments.is_json ? timeline::write_json : timeline::write_text;
+  if (const auto written = write_timeline(std::cout, *result); !written) {
+    return report_error(written.error());
+  }
   for (const auto& [path, bytes] : result->input.corrupt_ranges) {
     report_error({fmt::format("{}: events may be missing: {} corrupt bytes at offset {}",
                               path.string(), bytes.size, bytes.offset)});

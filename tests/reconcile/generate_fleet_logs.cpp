@@ -1,4 +1,4 @@
-// Writes the logs of one gateway and its 250 robots for one hour, to time `mpdgram reconcile`.
+// Writes the logs of one gateway and its 250 robots, to time `mpdgram reconcile` and `events`.
 // Each robot sends 200 and receives 20 datagrams per second. Every commit is synced, so use tmpfs.
 
 #include <fmt/format.h>
@@ -25,19 +25,24 @@ void commit_and_clear(SegmentWriter& writer, WallTime time, LogBatch& batch) {
   clear_records(batch);
 }
 
-void generate_logs(const std::filesystem::path& directory, double loss_ratio) {
-  SegmentWriter gateway_writer{{.state_directory = directory / "gateway", .role = Role::gateway}};
+void generate_logs(const std::filesystem::path& directory, double loss_ratio,
+                   std::uint8_t gateway_index, int hour_count) {
+  SegmentWriter gateway_writer{
+      {.state_directory = directory / fmt::format("gateway-{}", gateway_index),
+       .role = Role::gateway}};
   LogBatch gateway_batch;
   std::vector<SyntheticRobot> robots;
   for (std::uint8_t number = 1; number <= kRobotCount; ++number) {
-    const auto opened = make_opened_record(number, fmt::format("robot-{}", number));
+    auto opened = make_opened_record(number, fmt::format("robot-{}-{}", gateway_index, number));
+    opened.robot_key.bytes[2] = opened.gateway_key.bytes[2] = std::byte{gateway_index};
     gateway_batch.opened.push_back(opened);
-    robots.push_back({std::make_unique<SegmentWriter>(LogConfig{directory / opened.peer_name}),
-                      {.opened = {make_opened_record(number, "gateway")}},
+    const std::string name = std::exchange(opened.peer_name, "gateway");
+    robots.push_back({std::make_unique<SegmentWriter>(LogConfig{directory / name}),
+                      {.opened = {opened}},
                       {opened.connection_id, loss_ratio, number},
                       {opened.connection_id, loss_ratio, number + 1000U}});
   }
-  for (int index = 0; index < 3600 * kCommitsPerSecond; ++index) {
+  for (int index = 0; index < hour_count * 3600 * kCommitsPerSecond; ++index) {
     const WallTime time{std::chrono::seconds{1'800'000'000 + index / kCommitsPerSecond}};
     for (SyntheticRobot& robot : robots) {
       robot.uplink.add_datagrams(200 / kCommitsPerSecond, robot.batch, gateway_batch);
@@ -52,9 +57,10 @@ void generate_logs(const std::filesystem::path& directory, double loss_ratio) {
 }  // namespace mpdgram::log
 
 int main(int argc, char** argv) {
-  if (argc != 3) {
-    fmt::print(stderr, "usage: generate_fleet_logs DIRECTORY LOSS_RATIO\n");
+  if (argc != 5) {
+    fmt::print(stderr, "usage: generate_fleet_logs DIRECTORY LOSS_RATIO GATEWAY_INDEX HOURS\n");
     return 2;
   }
-  mpdgram::log::generate_logs(argv[1], std::stod(argv[2]));
+  mpdgram::log::generate_logs(argv[1], std::stod(argv[2]),
+                              static_cast<std::uint8_t>(std::stoi(argv[3])), std::stoi(argv[4]));
 }

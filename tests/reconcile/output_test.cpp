@@ -16,7 +16,9 @@ const Finding kFinding{
 
 TEST(ReconcileOutputTest, CsvKeepsNamesAsText) {
   std::ostringstream stream;
-  make_csv_writer(stream)->write_finding(kFinding);
+  const auto writer = make_csv_writer(stream);
+  writer->write_finding(kFinding);
+  writer->finish_output({}, {});
   EXPECT_EQ(stream.str(),
             "robot,gateway,epoch,connection_id,direction,first_sequence,count,first_send_id,"
             "logged_at,resolution,client,client_send_id\n"
@@ -36,6 +38,23 @@ TEST(ReconcileOutputTest, JsonIsOneDocumentForAnyNumberOfFindings) {
     EXPECT_EQ(json["ranges"].size(), finding_count);
     EXPECT_EQ(json["summary"]["unknown"]["indeterminate"], 3);
     EXPECT_EQ(json["summary"]["corruption"][0]["offset"], 33);
+  }
+}
+
+TEST(OutputTest, KeepsOrderOfRowsThatSeveralThreadsFormat) {
+  constexpr std::size_t kRowCount = 9000;
+  std::ostringstream stream;
+  const auto writer = make_json_writer(stream);
+  Finding finding = kFinding;
+  for (std::size_t index = 0; index < kRowCount; ++index) {
+    finding.range.first_sequence = index;
+    writer->write_finding(finding);
+  }
+  writer->finish_output({}, {});
+  const auto rows = nlohmann::json::parse(stream.str()).at("ranges");
+  ASSERT_EQ(rows.size(), kRowCount);
+  for (std::size_t index = 0; index < kRowCount; ++index) {
+    ASSERT_EQ(rows[index].at("first_sequence"), index);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "runtime/log/segment_directory.h"
 #include "runtime/log/segment_writer.h"
 #include "runtime/reconcile/output.h"
+#include "runtime/timeline/timeline.h"
 
 namespace mpdgram::reconcile {
 
@@ -18,6 +19,15 @@ inline RangeRecord make_range(RangeKind kind, SequenceNumber first, SequenceNumb
                               std::uint64_t send_id_offset = 0) {
   return {
       kOpened.connection_id, kind, {}, first, std::uint64_t{first} + send_id_offset, end - first};
+}
+
+inline std::vector<timeline::Entry> read_entries(const std::filesystem::path& path,
+                                                 const timeline::Query& query) {
+  std::vector<timeline::Entry> entries;
+  auto result = timeline::read_timeline({&path, 1}, query).value();
+  EXPECT_TRUE(result.entries.visit_entries(
+      [&](const timeline::Entry& entry) { entries.push_back(entry); }));
+  return entries;
 }
 
 class ReconcilerTest : public testing::Test {

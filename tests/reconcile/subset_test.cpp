@@ -260,8 +260,8 @@ class SubsetTest : public testing::TestWithParam<std::uint32_t> {
   }
 
   static std::size_t count_crashes(const fs::path& path) {
-    const auto result = timeline::read_timeline({&path, 1}, {.has_all_robots = true}).value();
-    return std::ranges::count(result.entries, "crash", &timeline::Entry::kind);
+    const auto result = read_entries(path, {.has_all_robots = true});
+    return std::ranges::count(result, "crash", &timeline::Entry::kind);
   }
 
   TemporaryDirectory directory;

@@ -1,9 +1,13 @@
 #include "runtime/timeline/timeline.h"
 
+#include <fstream>
+#include <sstream>
+
 #include "log/file_size_limit.h"
 #include "reconcile/reconciler_fixture.h"
 #include "runtime/log/log_writer.h"
 #include "runtime/log/segment_recovery.h"
+#include "runtime/timeline/timeline_output.h"
 
 namespace mpdgram::reconcile {
 namespace {
@@ -29,7 +33,7 @@ class TimelineTest : public ReconcilerTest {
   /// Returns the entries of all robots whose kind is `crash`.
   [[nodiscard]] std::vector<timeline::Entry> list_crashes(timeline::Query query = {}) const {
     query.has_all_robots = true;
-    auto entries = timeline::read_timeline({&directory.get_path(), 1}, query).value().entries;
+    auto entries = read_entries(directory.get_path(), query);
     std::erase_if(entries, [](const timeline::Entry& entry) { return entry.kind != "crash"; });
     return entries;
   }
@@ -37,14 +41,109 @@ class TimelineTest : public ReconcilerTest {
   /// Returns each entry as "ROBOT KIND".
   [[nodiscard]] std::vector<std::string> list_entries(const timeline::Query& query) const {
     std::vector<std::string> texts;
-    const auto result = timeline::read_timeline({&directory.get_path(), 1}, query).value();
-    texts.reserve(result.entries.size());
-    for (const timeline::Entry& entry : result.entries) {
+    const auto result = read_entries(directory.get_path(), query);
+    texts.reserve(result.size());
+    for (const timeline::Entry& entry : result) {
       texts.push_back(fmt::format("{} {}", entry.robot, entry.kind));
     }
     return texts;
   }
 };
+
+TEST_F(TimelineTest, SortsInTemporaryFilesAsInMemory) {
+  // Enough entries for two levels of merges, with equal times, clock steps and counted runs.
+  std::mt19937 random{7};
+  for (const Role role : kRoles) {
+    log::SegmentWriter writer{make_config(role)};
+    ASSERT_TRUE(writer.commit_batch(kIncidentTime, {.opened = {log::make_opened_record(1, "r1")}}));
+    for (int commit_index = 0; commit_index < 10; ++commit_index) {
+      LogBatch batch{.ranges = {make_range(RangeKind::gap, commit_index, commit_index + 1)}};
+      for (int index = 0; index < 40; ++index) {
+        batch.events.push_back(
+            {.connection_id = index % 4 == 0 ? ConnectionId{} : opened.connection_id,
+             .kind = index % 2 == 0 ? EventKind::path : EventKind::loss,
+             .subject = fmt::format("path-{}", random() % 3),
+             .detail = fmt::to_string(index),
+             .time = kIncidentTime - 500ms * (random() % 20)});
+      }
+      ASSERT_TRUE(writer.commit_batch(kIncidentTime + 1s * (random() % 5), batch));
+    }
+  }
+  const auto format_timeline = [&](std::size_t max_buffered_count) {
+    auto result =
+        timeline::read_timeline({&directory.get_path(), 1},
+                                {.has_all_robots = true, .max_buffered_count = max_buffered_count})
+            .value();
+    std::ostringstream stream;
+    EXPECT_TRUE(timeline::write_json(stream, result));
+    return stream.str();
+  };
+  const auto entries =
+      read_entries(directory.get_path(), {.has_all_robots = true, .max_buffered_count = 3});
+  EXPECT_GT(entries.size(), 600U);
+  EXPECT_TRUE(std::ranges::is_sorted(entries, {}, &Entry::time));
+  EXPECT_EQ(format_timeline(3), format_timeline(SIZE_MAX));
+}
+
+TEST_F(TimelineTest, FailsInsteadOfOmittingEntriesThatFitNoTemporaryFile) {
+  for (int index = 0; index < 3; ++index) {
+    write_run(Role::robot, kIncidentTime + 1s * index, make_refusal());
+  }
+  Result<void> result;
+  {
+    const log::FileSizeLimit limit{0};
+    result = timeline::read_timeline({&directory.get_path(), 1},
+                                     {.has_all_robots = true, .max_buffered_count = 1})
+                 .value()
+                 .entries.visit_entries([](const Entry& /*entry*/) {});
+  }
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("TMPDIR"));
+}
+
+/// A gateway's segment that starts with the robot "other", and has many later commits.
+class LateRobotTest : public TimelineTest {
+ protected:
+  /// Returns the segment's path.
+  std::filesystem::path write_gateway_segment(const LogBatch& late_batch) const {
+    log::SegmentWriter writer{make_config(Role::gateway)};
+    const auto other = log::make_opened_record(2, "other");
+    EXPECT_TRUE(writer.commit_batch(kIncidentTime, {.opened = {other}}));
+    for (int index = 0; index < 10; ++index) {
+      EXPECT_TRUE(writer.commit_batch(kIncidentTime,
+                                      index == 5 ? late_batch : make_refusal(other.connection_id)));
+    }
+    return log::find_segments(directory.get_path())->back();
+  }
+
+  LogBatch late_opening{.opened = {log::make_opened_record(1, "late-robot")}};
+};
+
+TEST_F(LateRobotTest, IndexesOnlySegmentsThatMentionTheRobot) {
+  const auto related_size = file_size(write_gateway_segment(late_opening));
+  const auto unrelated_size = file_size(write_gateway_segment(make_refusal()));
+  for (const std::string& robot : {std::string{"late-robot"}, to_string(opened.robot_key)}) {
+    EXPECT_THAT(list_entries({.robot = robot}), ElementsAre("late-robot connected"));
+    const auto input =
+        timeline::read_timeline({&directory.get_path(), 1}, {.robot = robot}).value().input;
+    EXPECT_LT(input.byte_count, related_size + unrelated_size / 2);
+    EXPECT_EQ(input.torn_tail_count, 0U);
+  }
+}
+
+TEST_F(LateRobotTest, ReportsDamageThatHidesTheRobot) {
+  write_gateway_segment(late_opening);
+  const std::filesystem::path path = write_gateway_segment(late_opening);
+  std::ostringstream content;
+  content << std::ifstream{path}.rdbuf();
+  std::string bytes = content.str();
+  for (std::size_t offset = 0; (offset = bytes.find("late-robot")) != std::string::npos;) {
+    bytes.replace(offset - 2 * kKeySize - 1, 2 * kKeySize + 2, 2 * kKeySize + 2, 'x');
+  }
+  std::ofstream{path} << bytes;
+  EXPECT_TRUE(timeline::read_timeline({&directory.get_path(), 1}, {.robot = "late-robot"})
+                  ->input.has_damage());
+}
 
 TEST_F(TimelineTest, FindsEventBetweenTwoStartsWithAnOldClock) {
   {
@@ -110,9 +209,8 @@ TEST_F(TimelineTest, ListsGatewayWithPreviousKeyUnderOneName) {
   rename(make_config(Role::gateway).state_directory / log::kLogDirectoryName,
          directory.get_path() / "archive");
   const auto expect_entries = [this](const std::string& name) {
-    const auto result =
-        timeline::read_timeline({&directory.get_path(), 1}, {.has_all_robots = true});
-    EXPECT_THAT(result->entries, testing::Each(Field(&Entry::gateway, name)));
+    const auto result = read_entries(directory.get_path(), {.has_all_robots = true});
+    EXPECT_THAT(result, testing::Each(Field(&Entry::gateway, name)));
     EXPECT_THAT(list_crashes(), ElementsAre(Field(&Entry::time, kIncidentTime + 1h)));
   };
   expect_entries("archive");
@@ -128,8 +226,8 @@ TEST_F(TimelineTest, SeparatesGatewayThatHasStartedFromCopyOfAnother) {
   opened = log::make_opened_record(2, "r2");
   opened.gateway_key.bytes[0] = std::byte{9};
   write_run(Role::gateway, kIncidentTime + 1s, {.opened = {opened}});
-  const auto result = timeline::read_timeline({&directory.get_path(), 1}, {.robot = "r2"});
-  EXPECT_THAT(result->entries, ElementsAre(Field(&Entry::gateway, to_string(opened.gateway_key))));
+  const auto result = read_entries(directory.get_path(), {.robot = "r2"});
+  EXPECT_THAT(result, ElementsAre(Field(&Entry::gateway, to_string(opened.gateway_key))));
 }
 
 TEST_F(TimelineTest, ListsCrashInRotationWithoutConnectionOnce) {
@@ -262,9 +360,8 @@ TEST_F(TimelineTest, SeparatesGatewaysOfSharedArchiveThatIsNamedLog) {
   opened.peer_name = "192.0.2.1:7000";
   write_run(Role::robot, kIncidentTime, {.opened = {opened}});
   const auto count_entries_with_address = [this] {
-    const auto result =
-        timeline::read_timeline({&directory.get_path(), 1}, {.has_all_robots = true});
-    return std::ranges::count(result->entries, opened.peer_name, &timeline::Entry::gateway);
+    const auto result = read_entries(directory.get_path(), {.has_all_robots = true});
+    return std::ranges::count(result, opened.peer_name, &timeline::Entry::gateway);
   };
   EXPECT_EQ(count_entries_with_address(), 2);
   remove(archive / "next-segment-000");

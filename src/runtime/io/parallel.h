@@ -29,8 +29,8 @@ namespace mpdgram {
 inline void run_in_parallel(std::size_t task_count, const std::function<void(std::size_t)>& task,
                             std::size_t thread_count = 0) {
   std::atomic<std::size_t> next_index = 0;
-  std::vector<std::future<void>> workers(thread_count > 0 ? thread_count
-                                                          : count_usable_processors());
+  std::vector<std::future<void>> workers(
+      std::min(task_count, thread_count > 0 ? thread_count : count_usable_processors()));
   for (auto& worker : workers) {
     worker = std::async(std::launch::async, [&] {
       for (std::size_t index = next_index++; index < task_count; index = next_index++) {

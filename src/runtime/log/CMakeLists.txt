@@ -1,1 +1,1 @@
-mpdgram_add_module(log DEPENDS mpdgram_io mpdgram_wire)
+mpdgram_add_module(log DEPENDS absl::flat_hash_map mpdgram_io mpdgram_wire)

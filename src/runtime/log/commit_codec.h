@@ -11,6 +11,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/log_record.h"
 #include "core/wire/byte_io.h"
 #include "runtime/log/writer_record.h"
@@ -73,7 +75,7 @@ class CommitDecoder {
  private:
   std::uint16_t format_version_;
   bool has_lost_connection_ = false;
-  std::unordered_map<std::uint64_t, ConnectionId> connection_ids_;
+  absl::flat_hash_map<std::uint64_t, ConnectionId> connection_ids_;
 };
 
 }  // namespace mpdgram::log

@@ -177,12 +177,19 @@ Result<SegmentFile> inspect_segment(const std::filesystem::path& path) {
       .map_error(make_error_prefixer(path));
 }
 
-Result<SegmentDamage> read_segment(const SegmentFile& file, const CommitVisitor& visitor) {
+Result<std::vector<std::byte>> read_segment_bytes(const SegmentFile& file, std::size_t max_size) {
   // The zeros at the end of the last frame are not part of `file.size`.
   const bool is_padded = file.header && file.header->version >= kTrailerVersion;
-  std::vector<std::byte> segment(file.size + (is_padded ? AppendFile::kBlockSize : 0));
-  return read_at_offset(file.path, std::span{segment}.first(file.size), 0)
-      .and_then([&] { return parse_segment(segment, visitor); })
+  std::vector<std::byte> segment(
+      std::min(max_size, file.size + (is_padded ? AppendFile::kBlockSize : 0)));
+  return read_at_offset(file.path, std::span{segment}.first(std::min(max_size, file.size)), 0)
+      .map([&] { return std::move(segment); });
+}
+
+Result<SegmentDamage> read_segment(const SegmentFile& file, const CommitVisitor& visitor) {
+  return read_segment_bytes(file)
+      .and_then(
+          [&](const std::vector<std::byte>& segment) { return parse_segment(segment, visitor); })
       .map([&](const SegmentDamage& damage) {
         return !file.header && has_segment_id(file.path)
                    ? SegmentDamage{.corrupt_ranges = {{0, file.size}}}

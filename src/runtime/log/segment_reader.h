@@ -59,6 +59,10 @@ struct SegmentFile {
 [[nodiscard]] Result<SegmentDamage> read_segment(const SegmentFile& file,
                                                  const CommitVisitor& visitor);
 
+/// Returns the bytes that read_segment parses, up to `max_size`.
+[[nodiscard]] Result<std::vector<std::byte>> read_segment_bytes(const SegmentFile& file,
+                                                                std::size_t max_size = SIZE_MAX);
+
 /// Reads every segment below `state_directory` in order. Fails if one is corrupt.
 [[nodiscard]] Result<void> read_log(const std::filesystem::path& state_directory,
                                     const CommitVisitor& visitor);

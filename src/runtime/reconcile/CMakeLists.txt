@@ -1,1 +1,2 @@
-mpdgram_add_module(reconcile DEPENDS mpdgram_crypto mpdgram_log nlohmann_json::nlohmann_json)
+mpdgram_add_module(reconcile
+  DEPENDS absl::flat_hash_map mpdgram_crypto mpdgram_log nlohmann_json::nlohmann_json)

@@ -143,7 +143,19 @@ void DirectionJoin::add_record(LogTime time, const RangeRecord& record) {
     statement.send_id_offset = record.first_send_id - std::uint64_t{record.first_sequence};
     statement.log_time = time;
   }
-  auto& statements = statements_by_kind_[static_cast<std::size_t>(record.kind)];
+  append_statement(statements_by_kind_[static_cast<std::size_t>(record.kind)], statement);
+}
+
+void DirectionJoin::add_records(const DirectionJoin& part) {
+  for (std::size_t kind = 0; kind < kRangeKindCount; ++kind) {
+    for (const Statement& statement : part.statements_by_kind_[kind]) {
+      append_statement(statements_by_kind_[kind], statement);
+    }
+  }
+}
+
+void DirectionJoin::append_statement(std::vector<Statement>& statements,
+                                     const Statement& statement) {
   if (!statements.empty() && statements.back().sequences.end == statement.sequences.first &&
       statements.back().send_id_offset == statement.send_id_offset &&
       statements.back().log_time == statement.log_time) {
@@ -153,7 +165,7 @@ void DirectionJoin::add_record(LogTime time, const RangeRecord& record) {
   }
 }
 
-void DirectionJoin::resolve_ranges(const RangeVisitor& visitor) const {
+std::vector<ResolvedRange> DirectionJoin::resolve_ranges() const {
   const auto make_cursor = [this](RangeKind kind) {
     return StatementCursor{statements_by_kind_[static_cast<std::size_t>(kind)]};
   };
@@ -183,7 +195,7 @@ void DirectionJoin::resolve_ranges(const RangeVisitor& visitor) const {
       ranges.push_back(range);
     }
   }
-  std::ranges::for_each(ranges, visitor);
+  return ranges;
 }
 
 }  // namespace mpdgram::reconcile

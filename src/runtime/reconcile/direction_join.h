@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <span>
 #include <vector>
 
@@ -13,8 +12,6 @@ namespace mpdgram::reconcile {
 /// connection. Records may be added in any order.
 class DirectionJoin {
  public:
-  using RangeVisitor = std::function<void(const ResolvedRange&)>;
-
   /// What one or more adjacent records state about `sequences`.
   struct Statement {
     SequenceInterval sequences;
@@ -33,10 +30,14 @@ class DirectionJoin {
   void discard_coverage() { covered_.clear(); }
   /// Ignores the part of `record` outside the window.
   void add_record(LogTime time, const RangeRecord& record);
-  /// Calls `visitor` in order of sequence number, once for every datagram known to be transmitted.
-  void resolve_ranges(const RangeVisitor& visitor) const;
+  /// Has the effect of add_record with each record of `part`, which has the same window.
+  void add_records(const DirectionJoin& part);
+  /// Returns a range for every datagram known to be transmitted, in order of sequence number.
+  [[nodiscard]] std::vector<ResolvedRange> resolve_ranges() const;
 
  private:
+  static void append_statement(std::vector<Statement>& statements, const Statement& statement);
+
   SequenceInterval window_;
   std::vector<Statement> covered_;
   std::vector<Statement> transmissions_;

@@ -1,5 +1,6 @@
 #include "runtime/reconcile/output.h"
 
+#include <deque>
 #include <iomanip>
 #include <sstream>
 
@@ -7,6 +8,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
+
+#include "runtime/io/parallel.h"
 
 namespace mpdgram::reconcile {
 namespace {
@@ -26,6 +29,7 @@ struct RowSyntax {
 
 constexpr RowSyntax kCsvSyntax{"{},{},{},{:#018x},{},{},{},{},{},{},{},{}\n", "{:%FT%TZ}", ""};
 constexpr RowSyntax kJsonSyntax{
+    ",\n"
     R"({{"robot":{},"gateway":{},"epoch":{},"connection_id":"{:#018x}","direction":"{}",)"
     R"("first_sequence":{},"count":{},"first_send_id":{},"logged_at":{},"resolution":"{}",)"
     R"("client":{},"client_send_id":{}}})",
@@ -92,15 +96,73 @@ std::string format_json(const Json& json) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+/// Formats rows on all cores, and writes them in order.
+class RowWriter {
+ public:
+  using Formatter = std::string (*)(const Finding&);
+
+  /// The first row is written without its first `skipped_size` bytes.
+  RowWriter(std::ostream& stream, Formatter format_finding, std::size_t skipped_size = 0)
+      : stream_(stream), format_finding_(format_finding), skipped_size_(skipped_size) {}
+
+  void add_row(const Finding& finding) {
+    findings_.push_back(finding);
+    if (findings_.size() == kRowsPerTask) {
+      start_task();
+      write_texts(max_task_count_);
+    }
+  }
+
+  void flush_rows() {
+    start_task();
+    write_texts(0);
+  }
+
+ private:
+  static constexpr std::size_t kRowsPerTask = 4096;
+
+  void start_task() {
+    texts_.push_back(std::async(std::launch::async, [format_finding = format_finding_,
+                                                     findings = std::exchange(findings_, {})] {
+      std::string text;
+      for (const Finding& finding : findings) {
+        text += format_finding(finding);
+      }
+      return text;
+    }));
+    findings_.reserve(kRowsPerTask);
+  }
+
+  void write_texts(std::size_t remaining_count) {
+    for (; texts_.size() > remaining_count; texts_.pop_front()) {
+      stream_ << texts_.front().get().erase(0, std::exchange(skipped_size_, 0));
+    }
+  }
+
+  std::ostream& stream_;
+  Formatter format_finding_;
+  std::size_t skipped_size_;
+  std::size_t max_task_count_ = count_usable_processors();
+  std::vector<Finding> findings_;
+  std::deque<std::future<std::string>> texts_;
+};
+
+std::string format_json_row(const Finding& finding) {
+  return format_row(finding, kJsonSyntax, format_json);
+}
+
+std::string format_csv_row(const Finding& finding) {
+  return format_row(finding, kCsvSyntax, quote_csv_text);
+}
+
 class JsonWriter final : public FindingWriter {
  public:
   explicit JsonWriter(std::ostream& stream) : stream_(stream) { stream_ << R"({"ranges":[)"; }
 
-  void write_finding(const Finding& finding) override {
-    stream_ << std::exchange(separator_, ",\n") << format_row(finding, kJsonSyntax, format_json);
-  }
+  void write_finding(const Finding& finding) override { rows_.add_row(finding); }
 
   void finish_output(const InputSummary& input, const ResolutionCounts& counts) override {
+    rows_.flush_rows();
     Json summary = group_counts(counts);
     summary["refused"] = input.refused_count;
     summary["connections"] = input.connection_count;
@@ -120,20 +182,20 @@ class JsonWriter final : public FindingWriter {
 
  private:
   std::ostream& stream_;
-  std::string_view separator_ = "\n";
+  RowWriter rows_{stream_, format_json_row, 1};  // No comma precedes the first row.
 };
 
 class CsvWriter final : public FindingWriter {
  public:
-  explicit CsvWriter(std::ostream& stream) : stream_(stream) { stream_ << kCsvHeader; }
+  explicit CsvWriter(std::ostream& stream) : rows_(stream, format_csv_row) { stream << kCsvHeader; }
 
-  void write_finding(const Finding& finding) override {
-    stream_ << format_row(finding, kCsvSyntax, quote_csv_text);
+  void write_finding(const Finding& finding) override { rows_.add_row(finding); }
+  void finish_output(const InputSummary& /*input*/, const ResolutionCounts& /*counts*/) override {
+    rows_.flush_rows();
   }
-  void finish_output(const InputSummary& /*input*/, const ResolutionCounts& /*counts*/) override {}
 
  private:
-  std::ostream& stream_;
+  RowWriter rows_;
 };
 
 }  // namespace

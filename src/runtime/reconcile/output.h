@@ -9,7 +9,7 @@
 
 namespace mpdgram::reconcile {
 
-/// Writes each finding as it arrives, so that the size of the output does not affect memory.
+/// Writes the findings in small groups, so that the size of the output does not affect memory.
 class FindingWriter {
  public:
   virtual ~FindingWriter() = default;

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include <boost/icl/interval_set.hpp>
-
-#include "base/logged_send_id.h"
+#include "runtime/io/parallel.h"
+#include "runtime/reconcile/segment_digest.h"
 
 namespace mpdgram::reconcile {
 namespace {
+
+/// The digests of this many segments are in memory at once.
+constexpr std::size_t kMaxDigestCount = 4096;
 
 void add_key_alias(SegmentIndex& log_index, const PublicKey& gateway_key,
                    const PublicKey& other_gateway_key) {
@@ -19,19 +21,25 @@ void add_key_alias(SegmentIndex& log_index, const PublicKey& gateway_key,
   }
 }
 
-/// Adds the commits of one segment to a SegmentIndex.
+/// Adds the digest of one segment to a SegmentIndex.
 class SegmentIndexer {
  public:
-  SegmentIndexer(SegmentIndex& log_index, std::size_t segment_index)
+  SegmentIndexer(SegmentIndex& log_index, std::size_t segment_index, SegmentDigest& digest)
       : log_index_(log_index),
         segment_index_(segment_index),
-        file_(log_index.segments[segment_index].file) {}
+        file_(log_index.segments[segment_index].file),
+        digest_(digest) {}
 
   /// `command_ranges` are those of the previous segment, and are replaced with those of this one.
-  Result<log::SegmentDamage> read_segment(std::vector<CommandRange>& command_ranges) {
+  void add_digest(std::vector<CommandRange>& command_ranges) {
     add_writer();
-    auto damage =
-        log::read_segment(file_, [this](const log::Commit& commit) { add_commit(commit); });
+    log_index_.input.refused_count += digest_.refused_count;
+    for (const LogBatch& batch : digest_.batches) {
+      add_batch(batch);
+    }
+    for (const auto& [key, summary] : digest_.ranges) {
+      add_ranges(key, summary);
+    }
     bool continues_previous_segment = false;
     for (const auto& [connection_id, cursor] : cursors_) {
       std::vector<Appearance>& appearances = cursor.connection->appearances[file_.header->role];
@@ -45,18 +53,12 @@ class SegmentIndexer {
     add_refused_commands(command_ranges_);
     add_unmatched_commands();
     command_ranges = std::exchange(command_ranges_, {});
-    return damage;
   }
 
  private:
-  /// Where the latest records of one connection ended.
   struct Cursor {
     ConnectionKey key;
     ConnectionIndex* connection = nullptr;
-    std::array<SequenceNumber, kRangeKindCount> end_by_kind{};
-    SendId end_send_id = 0;
-    LogTime send_time;
-    SendIdsByClient* client_send_ids = nullptr;  ///< Null until a client has sent.
   };
 
   void add_writer() {
@@ -72,36 +74,19 @@ class SegmentIndexer {
     }
   }
 
-  void add_commit(const log::Commit& commit) {
-    time_ = get_log_time(commit);
-    for (const auto& record : commit.batch.opened) {
+  void add_batch(const LogBatch& batch) {
+    for (const auto& record : batch.opened) {
       add_opened(record);
     }
-    for (const auto& record : commit.batch.ranges) {
-      if (record.kind == RangeKind::refused) {
-        log_index_.input.refused_count += record.count;
-        if (file_.header->role == Role::robot) {
-          refused_ids_ += make_send_id_interval(record.first_send_id, record.count);
-        }
-      } else if (const auto entry = cursors_.find(record.connection_id); entry != cursors_.end()) {
-        add_range(entry->second, record);
-      }
-    }
-    for (const auto& record : commit.batch.events) {
+    for (const auto& record : batch.events) {
       add_event(record);
     }
-    for (const auto& record : commit.batch.closed) {
+    for (const auto& record : batch.closed) {
       if (const auto entry = cursors_.find(record.connection_id); entry != cursors_.end()) {
         entry->second.connection->first_undelivered[file_.header->role] =
             std::min<SequenceNumber>(record.first_undelivered_sequence, log::kSequenceLimit);
       }
     }
-  }
-
-  [[nodiscard]] static boost::icl::discrete_interval<std::uint64_t> make_send_id_interval(
-      SendId first_id, std::uint64_t count) {
-    return boost::icl::discrete_interval<std::uint64_t>::right_open(
-        std::uint64_t{first_id}, std::uint64_t{first_id} + count);
   }
 
   /// All connections in a segment of an operator are with one gateway, so any names the two ends.
@@ -111,7 +96,7 @@ class SegmentIndexer {
     }
     for (const CommandRange& range : ranges) {
       for (const auto& ids :
-           refused_ids_& make_send_id_interval(range.first_send_id, range.count)) {
+           digest_.refused_ids& make_send_id_interval(range.first_send_id, range.count)) {
         const SendId first_id = boost::icl::first(ids);
         const std::uint64_t offset = first_id - range.first_send_id;
         log_index_.refused_commands.emplace_back(
@@ -120,27 +105,15 @@ class SegmentIndexer {
                          boost::icl::length(ids), range.first_logged_id + offset});
       }
       // The frame of a failed commit may be readable, and then the next segment repeats `range`.
-      refused_ids_ -= make_send_id_interval(range.first_send_id, range.count);
+      digest_.refused_ids -= make_send_id_interval(range.first_send_id, range.count);
     }
   }
 
-  /// Reads the segment again, so that only an operator's costs the set of its send identifiers.
   void add_unmatched_commands() {
-    if (command_ranges_.empty()) {
-      return;
-    }
-    boost::icl::interval_set<std::uint64_t> sent_ids;
-    std::ignore = log::read_segment(file_, [&](const log::Commit& commit) {
-      for (const RangeRecord& record : commit.batch.ranges) {
-        if (record.kind == RangeKind::sent && cursors_.contains(record.connection_id)) {
-          sent_ids += make_send_id_interval(record.first_send_id, record.count);
-        }
-      }
-    });
     const auto connection =
         cursors_.empty() ? std::nullopt : std::optional{cursors_.begin()->second.key};
     for (const CommandRange& range : command_ranges_) {
-      if (!boost::icl::contains(sent_ids,
+      if (!boost::icl::contains(digest_.sent_ids,
                                 make_send_id_interval(range.first_logged_id, range.count))) {
         log_index_.unmatched_commands.push_back({range, segment_index_, connection});
       }
@@ -171,17 +144,14 @@ class SegmentIndexer {
 
   void add_event(const EventRecord& record) {
     const auto cursor = cursors_.find(record.connection_id);
-    if (record.kind == EventKind::refusal) {
-      log_index_.input.refused_count += record.count;
-    } else if (const auto range = decode_command_range(record)) {
+    if (const auto range = decode_command_range(record)) {
       command_ranges_.push_back(*range);
       log_index_.takeover_starts.emplace(segment_index_, range->first_sequence);
     } else if (const auto relayed = decode_relayed_range(record); relayed && !cursors_.empty()) {
       const PublicKey& gateway_key = cursors_.begin()->second.key.gateway_key;
       log_index_.relay_segment_indexes[make_leg_key(gateway_key, relayed->source)].insert(
           segment_index_);
-    } else if (record.kind == EventKind::commands && record.subject == log::kClosedSubject &&
-               cursor != cursors_.end()) {
+    } else if (record.subject == log::kClosedSubject && cursor != cursors_.end()) {
       cursor->second.connection->has_lost_sends[file_.header->role] = true;
     } else if (decode_settled_commands(record)) {
       log_index_.command_segment_indexes.insert(segment_index_);
@@ -212,50 +182,26 @@ class SegmentIndexer {
     }
   }
 
-  void add_range(Cursor& cursor, const RangeRecord& record) const {
+  void add_ranges(const ConnectionKey& key, const RangeSummary& summary) {
     const Role role = file_.header->role;
-    Appearance& appearance = cursor.connection->appearances[role].back();
-    DirectionIndex& direction = appearance.sent_by[get_sender(role, record.kind)];
-    const SequenceInterval sequences{record.first_sequence, record.first_sequence + record.count};
-    direction.sequences.extend_to(sequences);
-    if (record.kind == RangeKind::delivered) {
-      appearance.delivered.extend_to(sequences);
+    ConnectionIndex& connection = log_index_.connections.at(key);
+    Appearance& appearance = connection.appearances[role].back();
+    appearance.delivered = summary.appearance.delivered;
+    appearance.first_sent = summary.appearance.first_sent;
+    appearance.sent_by = summary.appearance.sent_by;
+    connection.has_lost_sends[role] |=
+        summary.resumed_sequence > connection.sent_end[role] || summary.has_unknown_client;
+    connection.sent_end[role] = std::max(connection.sent_end[role], summary.sent_end);
+    for (const auto& [client, bounds] : summary.client_send_ids) {
+      log_index_.client_send_ids[{key, role}][client].extend_to(bounds);
     }
-    SequenceNumber& previous_end = cursor.end_by_kind[static_cast<std::size_t>(record.kind)];
-    bool is_adjacent = std::exchange(previous_end, sequences.end) == record.first_sequence;
-    if (record.kind == RangeKind::sent) {
-      appearance.first_sent = std::min(appearance.first_sent, record.first_sequence);
-      is_adjacent &= cursor.end_send_id == record.first_send_id && cursor.send_time == time_;
-      cursor.end_send_id = record.first_send_id + record.count;
-      cursor.send_time = time_;
-      add_client_send_ids(cursor, record);
-    }
-    direction.interval_count += is_adjacent ? 0 : 1;
-  }
-
-  void add_client_send_ids(Cursor& cursor, const RangeRecord& record) const {
-    const auto id = decode_logged_send_id(record.first_send_id);
-    SequenceNumber& sent_end = cursor.connection->sent_end[file_.header->role];
-    cursor.connection->has_lost_sends[file_.header->role] |=
-        record.first_sequence > sent_end || (id && id->client == DaemonSendId::kUnknownClient);
-    sent_end = std::max(sent_end, record.first_sequence + record.count);
-    if (!id || id->client == DaemonSendId::kNoClient) {
-      return;
-    }
-    if (cursor.client_send_ids == nullptr) {
-      cursor.client_send_ids = &log_index_.client_send_ids[{cursor.key, file_.header->role}];
-    }
-    SendIdBounds& bounds = (*cursor.client_send_ids)[id->client];
-    bounds = {std::min(bounds.first, id->send_id),
-              std::max(bounds.end, id->send_id + record.count)};
   }
 
   SegmentIndex& log_index_;
   std::size_t segment_index_;
-  log::SegmentFile& file_;
-  LogTime time_;  ///< Of the latest commit.
+  const log::SegmentFile& file_;
+  SegmentDigest& digest_;
   std::unordered_map<ConnectionId, Cursor> cursors_;
-  boost::icl::interval_set<std::uint64_t> refused_ids_;
   std::vector<CommandRange> command_ranges_;
 };
 
@@ -319,9 +265,18 @@ SegmentIndex index_segments(std::vector<InputSegment> segments, SkippedInput ski
   SegmentIndex log_index{.segments = std::move(segments), .input = {.skipped = std::move(skipped)}};
   link_segments(log_index.segments);
   std::vector<CommandRange> command_ranges;
+  std::vector<SegmentDigest> digests(std::min(log_index.segments.size(), kMaxDigestCount));
   for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
+    if (index % kMaxDigestCount == 0) {
+      run_in_parallel(
+          std::min(log_index.segments.size() - index, kMaxDigestCount), [&](std::size_t offset) {
+            digests[offset] = read_segment_digest(log_index.segments[index + offset].file);
+          });
+    }
+    SegmentDigest digest = std::move(digests[index % kMaxDigestCount]);
     log::SegmentFile& file = log_index.segments[index].file;
-    const auto damage = SegmentIndexer{log_index, index}.read_segment(command_ranges);
+    SegmentIndexer{log_index, index, digest}.add_digest(command_ranges);
+    const Result<log::SegmentDamage>& damage = digest.damage;
     if (!damage) {
       log_index.input.skipped.add_segment_error(damage.error());
       file.end = log::SegmentEnd::restored;  // It lacks the original's commits.

@@ -88,6 +88,11 @@ using DirectionKey = std::pair<ConnectionKey, Role>;
 struct SendIdBounds {
   std::uint64_t first = ~std::uint64_t{0};
   std::uint64_t end = 0;
+
+  void extend_to(const SendIdBounds& other) {
+    first = std::min(first, other.first);
+    end = std::max(end, other.end);
+  }
 };
 using SendIdsByClient = std::map<std::uint64_t, SendIdBounds>;
 

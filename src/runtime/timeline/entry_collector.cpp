@@ -70,7 +70,7 @@ void EntryCollector::add_crash(const reconcile::InputSegment& segment, WallTime 
       {.time = time, .kind = "crash"});
 }
 
-std::vector<Entry> EntryCollector::take_entries() {
+void EntryCollector::finish_entries() {
   role_ = log::Role::gateway;
   for (auto& [gateway, crashes] : std::exchange(worker_crashes_, {})) {
     writer_name_ = gateway;
@@ -85,9 +85,9 @@ std::vector<Entry> EntryCollector::take_entries() {
       run_start_time = std::min(run_start_time, crash.start_time);
     }
   }
-  std::ranges::stable_sort(entries_, {}, &Entry::time);
-  runs_.clear();
-  return std::exchange(entries_, {});
+  for (auto& [key, run] : std::exchange(runs_, {})) {
+    entries_.add_entry(std::move(run));
+  }
 }
 
 void EntryCollector::add_commit(const log::Commit& commit) {
@@ -105,11 +105,12 @@ void EntryCollector::add_commit(const log::Commit& commit) {
       }
       continue;  // It is no entry.
     }
-    add_entry(record.connection_id, {.time = record.time,
-                                     .kind = kEventKindNames[static_cast<std::size_t>(record.kind)],
-                                     .subject = record.subject,
-                                     .detail = record.detail,
-                                     .count = record.count});
+    add_entry(record.connection_id,
+              {.time = record.time,
+               .kind = std::string{kEventKindNames[static_cast<std::size_t>(record.kind)]},
+               .subject = record.subject,
+               .detail = record.detail,
+               .count = record.count});
   }
   for (const auto& record : commit.batch.ranges) {
     if (record.kind == RangeKind::gap) {
@@ -175,18 +176,21 @@ void EntryCollector::add_entry(ConnectionId connection_id, Entry entry) {
   } else {
     (role_ == log::Role::robot ? entry.robot : entry.gateway) = writer_name_;
   }
-  if (is_counted_kind(entry.kind)) {
-    const auto [run, is_new] =
-        runs_.try_emplace({role_, entry.robot, connection_id, entry.kind, entry.subject});
-    if (!is_new &&
-        std::chrono::abs(entry.time - entries_[run->second].end_time) <= kMaxRunInterval) {
-      entries_[run->second].end_time = entry.time;
-      entries_[run->second].count += entry.count;
-      return;
-    }
-    run->second = entries_.size();
+  if (!is_counted_kind(entry.kind)) {
+    entries_.add_entry({std::move(entry), next_rank_++});
+    return;
   }
-  entries_.push_back(std::move(entry));
+  const auto [run, is_new] =
+      runs_.try_emplace({role_, entry.robot, connection_id, entry.kind, entry.subject});
+  if (Entry& latest = run->second.entry;
+      !is_new && std::chrono::abs(entry.time - latest.end_time) <= kMaxRunInterval) {
+    latest.end_time = entry.time;
+    latest.count += entry.count;
+    return;
+  }
+  if (auto finished = std::exchange(run->second, {std::move(entry), next_rank_++}); !is_new) {
+    entries_.add_entry(std::move(finished));
+  }
 }
 
 }  // namespace mpdgram::timeline

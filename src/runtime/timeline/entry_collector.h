@@ -15,13 +15,17 @@ class EntryCollector {
  public:
   /// The arguments must outlive the object.
   EntryCollector(const NameTable& names, const CrashIndex& crashes,
-                 const std::set<PublicKey>& robot_keys, const Query& query)
-      : names_(names), crashes_(crashes), robot_keys_(robot_keys), query_(query) {}
+                 const std::set<PublicKey>& robot_keys, const Query& query, EntrySorter& entries)
+      : names_(names),
+        crashes_(crashes),
+        robot_keys_(robot_keys),
+        query_(query),
+        entries_(entries) {}
 
   /// The segments of one writer must be read in order.
   [[nodiscard]] Result<void> read_segment(const reconcile::InputSegment& segment);
-  /// Returns the entries in order of time.
-  [[nodiscard]] std::vector<Entry> take_entries();
+  /// Adds the entries that further segments could still have changed.
+  void finish_entries();
 
  private:
   /// An interrupted segment of a gateway whose log does not state its runs.
@@ -43,11 +47,13 @@ class EntryCollector {
   const CrashIndex& crashes_;
   const std::set<PublicKey>& robot_keys_;
   const Query& query_;
-  std::vector<Entry> entries_;
+  EntrySorter& entries_;
+  std::uint64_t next_rank_ = 0;
   std::map<std::string, std::vector<WorkerCrash>> worker_crashes_;  ///< By gateway.
-  /// The index of the latest entry of each source, robot, connection, kind and subject.
-  std::map<std::tuple<log::Role, std::string, ConnectionId, std::string_view, std::string>,
-           std::size_t>
+  /// The latest counted entry of each source, robot, connection, kind and subject. It may still
+  /// grow.
+  std::map<std::tuple<log::Role, std::string, ConnectionId, std::string, std::string>,
+           EntrySorter::RankedEntry>
       runs_;
   /// The directories and names of the segments of version 1 that were read.
   std::set<std::pair<std::string, log::SegmentName>> version_1_segments_;

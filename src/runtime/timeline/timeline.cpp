@@ -7,6 +7,7 @@
 #include "base/quote.h"
 #include "runtime/log/log_config.h"
 #include "runtime/timeline/entry_collector.h"
+#include "runtime/timeline/segment_filter.h"
 
 namespace mpdgram::timeline {
 namespace {
@@ -43,6 +44,14 @@ std::vector<InputSegment> select_segments(const std::vector<InputSegment>& segme
   return selected;
 }
 
+SegmentIndex index_related_segments(std::vector<InputSegment> segments, const Query& query,
+                                    const reconcile::SkippedInput& skipped) {
+  if (!query.robot.empty()) {
+    shorten_unrelated_segments(segments, query.robot);
+  }
+  return reconcile::index_segments(std::move(segments), skipped);
+}
+
 bool is_selected(const reconcile::ConnectionKey& key, const reconcile::ConnectionIndex& connection,
                  const std::string& robot) {
   return robot == connection.names.robot || robot == to_string(key.robot_key);
@@ -56,9 +65,13 @@ bool has_role(const InputSegment& segment, log::Role role) {
 /// `all_segments` may have. That is so for a robot without a connection in the time range.
 bool lacks_names(const SegmentIndex& log_index, const NameTable& names,
                  const std::vector<InputSegment>& all_segments, const Query& query) {
-  if (!query.robot.empty() && std::ranges::none_of(log_index.connections, [&](const auto& entry) {
-        return is_selected(entry.first, entry.second, query.robot);
-      })) {
+  std::set<PublicKey> selected_keys;
+  for (const auto& [key, connection] : log_index.connections) {
+    if (!query.robot.empty() && is_selected(key, connection, query.robot)) {
+      selected_keys.insert(key.robot_key);
+    }
+  }
+  if (!query.robot.empty() && selected_keys.empty()) {
     return true;
   }
   const bool has_gateway_log = std::ranges::any_of(all_segments, [](const InputSegment& segment) {
@@ -67,6 +80,7 @@ bool lacks_names(const SegmentIndex& log_index, const NameTable& names,
   return std::ranges::any_of(log_index.segments, [&](const InputSegment& segment) {
     const auto writer = names.find_writer(segment.file);
     return has_role(segment, log::Role::robot) && writer && has_gateway_log &&
+           (query.robot.empty() || selected_keys.contains(*writer)) &&
            !names.robots.contains(*writer);
   });
 }
@@ -155,11 +169,12 @@ Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths, con
   if (!segments) {
     return tl::unexpected{segments.error()};
   }
-  SegmentIndex log_index = reconcile::index_segments(select_segments(*segments, query), skipped);
+  SegmentIndex log_index =
+      index_related_segments(select_segments(*segments, query), query, skipped);
   NameTable names = build_name_table(log_index);
   if (log_index.segments.size() < segments->size() &&
       lacks_names(log_index, names, *segments, query)) {
-    log_index = reconcile::index_segments(*segments, skipped);
+    log_index = index_related_segments(*segments, query, skipped);
     names = build_name_table(log_index);
   }
   const auto robot_keys = select_robots(log_index, names, query);
@@ -168,15 +183,17 @@ Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths, con
   }
   reconcile::link_segments(*segments);
   const CrashIndex crashes = index_crashes(*segments);
-  Timeline timeline{.has_all_robots = query.has_all_robots, .input = log_index.input};
-  EntryCollector collector{names, crashes, *robot_keys, query};
+  Timeline timeline{.has_all_robots = query.has_all_robots,
+                    .entries = EntrySorter{query.max_buffered_count},
+                    .input = log_index.input};
+  EntryCollector collector{names, crashes, *robot_keys, query, timeline.entries};
   for (const std::size_t index :
        find_robot_segments(log_index, *robot_keys, query, names, timeline.input.skipped)) {
     if (const auto result = collector.read_segment(log_index.segments[index]); !result) {
       timeline.input.skipped.add_segment_error(result.error());
     }
   }
-  timeline.entries = collector.take_entries();
+  collector.finish_entries();
   if (!query.robot.empty() && !parse_public_key(query.robot)) {
     timeline.robot = query.robot;
   } else if (!query.has_all_robots && !robot_keys->empty()) {

@@ -44,8 +44,7 @@ std::string describe_entry(const Entry& entry) {
   if (entry.end_time != entry.time) {
     parts.push_back(fmt::format("duration={}", entry.end_time - entry.time));
   }
-  return parts.empty() ? std::string{entry.kind}
-                       : fmt::format("{:9}  {}", entry.kind, fmt::join(parts, " "));
+  return parts.empty() ? entry.kind : fmt::format("{:9}  {}", entry.kind, fmt::join(parts, " "));
 }
 
 Json make_nullable(const std::string& text) { return text.empty() ? Json() : Json(text); }
@@ -62,14 +61,12 @@ std::string dump_json(const Json& json) {
 
 }  // namespace
 
-void write_text(std::ostream& stream, const Timeline& timeline) {
+Result<void> write_text(std::ostream& stream, Timeline& timeline) {
   const Entry heading{.robot = "ROBOT", .gateway = "GATEWAY"};
-  std::size_t robot_width = heading.robot.size();
-  std::size_t gateway_width = heading.gateway.size();
-  for (const Entry& entry : timeline.entries) {
-    robot_width = std::max(robot_width, entry.robot.size());
-    gateway_width = std::max(gateway_width, entry.gateway.size());
-  }
+  const std::size_t robot_width =
+      std::max(heading.robot.size(), timeline.entries.get_name_sizes().robot);
+  const std::size_t gateway_width =
+      std::max(heading.gateway.size(), timeline.entries.get_name_sizes().gateway);
   const auto format_cell = [](const std::string& name, std::size_t width) {
     return fmt::format("{:{}}  ", name.empty() ? "-" : format_name(name), width);
   };
@@ -80,29 +77,30 @@ void write_text(std::ostream& stream, const Timeline& timeline) {
                           format_cell(entry.gateway, gateway_width), event);
   };
   write_row("TIME", "LOGGED BY", heading, "EVENT");
-  for (const Entry& entry : timeline.entries) {
+  return timeline.entries.visit_entries([&](const Entry& entry) {
     write_row(format_time(entry.time), to_string(entry.source), entry, describe_entry(entry));
-  }
+  });
 }
 
-void write_json(std::ostream& stream, const Timeline& timeline) {
+Result<void> write_json(std::ostream& stream, Timeline& timeline) {
   stream << R"({"robot":)" << dump_json(make_nullable(timeline.robot)) << R"(,"events":[)";
   std::string_view separator = "\n";
-  for (const Entry& entry : timeline.entries) {
-    stream << std::exchange(separator, ",\n")
-           << dump_json({{"time", format_time(entry.time)},
-                         {"end_time", format_time(entry.end_time)},
-                         {"logged_by", to_string(entry.source)},
-                         {"robot", make_nullable(entry.robot)},
-                         {"gateway", make_nullable(entry.gateway)},
-                         {"epoch", make_nullable(entry.epoch)},
-                         {"event", entry.kind},
-                         {"subject", make_nullable(entry.subject)},
-                         {"detail", make_nullable(entry.detail)},
-                         {"count", entry.count},
-                         {"first_sequence", make_nullable(entry.first_sequence)}});
-  }
-  stream << "\n]}\n";
+  return timeline.entries
+      .visit_entries([&](const Entry& entry) {
+        stream << std::exchange(separator, ",\n")
+               << dump_json({{"time", format_time(entry.time)},
+                             {"end_time", format_time(entry.end_time)},
+                             {"logged_by", to_string(entry.source)},
+                             {"robot", make_nullable(entry.robot)},
+                             {"gateway", make_nullable(entry.gateway)},
+                             {"epoch", make_nullable(entry.epoch)},
+                             {"event", entry.kind},
+                             {"subject", make_nullable(entry.subject)},
+                             {"detail", make_nullable(entry.detail)},
+                             {"count", entry.count},
+                             {"first_sequence", make_nullable(entry.first_sequence)}});
+      })
+      .map([&] { stream << "\n]}\n"; });
 }
 
 }  // namespace mpdgram::timeline

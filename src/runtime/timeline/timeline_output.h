@@ -6,8 +6,10 @@
 
 namespace mpdgram::timeline {
 
+// These consume the entries of `timeline`.
+
 /// Writes a table with one line per entry.
-void write_text(std::ostream& stream, const Timeline& timeline);
-void write_json(std::ostream& stream, const Timeline& timeline);
+[[nodiscard]] Result<void> write_text(std::ostream& stream, Timeline& timeline);
+[[nodiscard]] Result<void> write_json(std::ostream& stream, Timeline& timeline);
 
 }  // namespace mpdgram::timeline
