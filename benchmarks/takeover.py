@@ -5,6 +5,9 @@ A robot with emulated paths of 20 and 35 ms sends 30 frames/s of 6 datagrams to 
 10 ms from the three gateways and sends 50 commands/s. Each run prints the longest time without a
 command at the robot's application, and without video at an operator's.
 
+The fault `path` makes the robot's faster path drop all packets. `operator-path` does that to the
+operator, who then has a second path of 25 ms.
+
 The faults `no-receive` and `no-send` cut the gateway off in one direction. They need nftables and
 a network namespace of their own: unshare --map-root-user --net benchmarks/takeover.py
 """
@@ -28,7 +31,10 @@ from pathlib import Path
 from process_group import Process, read_path_arguments
 from single_robot import REPOSITORY_ROOT, Address, Deployment
 
-FAULTS = ("none", "crash", "pause", "no-receive", "no-send", "drain", "supervisor")
+GATEWAY_FAULTS = ("crash", "pause", "no-receive", "no-send", "drain")
+# The client whose first path fails.
+PATH_FAULTS = {"path": "robot", "operator-path": "alice"}
+FAULTS = ("none", *GATEWAY_FAULTS, "supervisor", *PATH_FAULTS)
 SIGNALS = {"crash": signal.SIGKILL, "pause": signal.SIGSTOP, "drain": signal.SIGTERM}
 # The port of a packet that a firewall compares with the gateway's.
 FILTERED_PORTS = {"no-receive": "dport", "no-send": "sport"}
@@ -53,6 +59,7 @@ class TakeoverDeployment(Deployment):
         self.console = self.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         self.console.bind((self.host, OPERATOR_FORWARD_PORT))
         self.gateways: dict[str, Process] = {}
+        self.emulators: dict[str, Process] = {}
         self.gateway_arguments: list[str] = []
         self.other_robot_lines = ""
         self.arrivals: dict[socket.socket, list[tuple[float, bytes]]] = {
@@ -95,9 +102,9 @@ class TakeoverDeployment(Deployment):
             file.write(self.other_robot_lines)
         self.gateways[gateway_address].send_signal(signal.SIGHUP)
 
-    def start_operator(self, name: str, seed: int) -> None:
+    def start_operator(self, name: str, seed: int, delays_ms: tuple[int, ...] = (10,)) -> None:
         self.start_mpdgram(
-            "operator", "robot", *self.prepare_client(name, (10,), seed),
+            "operator", "robot", *self.prepare_client(name, delays_ms, seed),
             f"--channel=id=1,priority=high,listen={self.host}:{COMMAND_PORTS[name]},"
             f"forward={self.host}:{OPERATOR_FORWARD_PORT}")
 
@@ -109,13 +116,18 @@ class TakeoverDeployment(Deployment):
 
     def start_emulator(self, name: str, delays_ms: tuple[int, ...], seed: int,
                        client_count: int = 1) -> list[list[str]]:
-        """Start an emulator with one path per delay, and return each client's path arguments."""
+        """Start an emulator with one path per delay, and return each client's path arguments.
+
+        SIGUSR1 makes its first path fail.
+        """
         (self.directory / f"{name}.toml").write_text(
             f"duration_s = 600\nrobots = {client_count}\ngateways = {len(self.gateways)}\n"
             + "".join(f'[[path]]\nname = "p{delay_ms}"\ndelay_ms = {delay_ms}\njitter_ms = 5\n'
-                      "rate_mbps = 10\n" for delay_ms in delays_ms))
-        emulator = self.start_mpdgram("emulator", f"{name}.toml", f"--seed={seed}",
-                                      *(f"--gateway={address}" for address in self.gateways))
+                      "rate_mbps = 10\n" for delay_ms in delays_ms)
+            + f'[[event]]\nat_s = 0.1\npath = "p{delays_ms[0]}"\nstate = "blackhole"\n')
+        emulator = self.emulators[name] = self.start_mpdgram(
+            "emulator", f"{name}.toml", f"--seed={seed}", "--wait-for-signal",
+            *(f"--gateway={address}" for address in self.gateways))
         return read_path_arguments(emulator, client_count)
 
     def cut_off_gateway(self, gateway_address: str, port_field: str) -> None:
@@ -173,7 +185,7 @@ def run_fault(binary: Path, fault: str, seed: int, other_robot_count: int,
     """Return the longest interruption of the commands and of the video, in ms."""
     with TakeoverDeployment(binary) as deployment:
         deployment.start_fleet(seed)
-        deployment.start_operator("alice", seed)
+        deployment.start_operator("alice", seed, (10, 25) if fault == "operator-path" else (10,))
         deployment.exchange_traffic(PHASE_DURATION_S)
         gateway = deployment.find_robot_gateway()
         if other_robot_count > 0:
@@ -191,11 +203,13 @@ def run_fault(binary: Path, fault: str, seed: int, other_robot_count: int,
             deployment.start_operator("sue", seed)
         elif fault in FILTERED_PORTS:
             deployment.cut_off_gateway(gateway, FILTERED_PORTS[fault])
+        elif fault in PATH_FAULTS:
+            deployment.emulators[PATH_FAULTS[fault]].send_signal(signal.SIGUSR1)
         elif fault in SIGNALS:
             deployment.gateways[gateway].send_signal(SIGNALS[fault])
         deployment.exchange_traffic(PHASE_DURATION_S)
         end_time = time.monotonic()
-        if (deployment.find_robot_gateway() == gateway) != (fault in ("none", "supervisor")):
+        if (deployment.find_robot_gateway() == gateway) == (fault in GATEWAY_FAULTS):
             raise RuntimeError(f"{fault}, seed {seed}: the robot is at the wrong gateway")
     senders = [name for name, _ in itertools.groupby(
         payload for _, payload in deployment.arrivals[deployment.receiver])]

@@ -41,6 +41,13 @@ TEST_F(LoadMonitorTest, MeasuresUtilizationBelowCapacity) {
   EXPECT_EQ(monitor.get_sample_time(), kNever);
 }
 
+TEST_F(LoadMonitorTest, DrainTimeIsStartOfLatestReadThatEmptiedSockets) {
+  const TimePoint start_time = now;
+  monitor.finish_read(start_time, start_time + 80ms, false, [this] { return counters; });
+  monitor.finish_read(start_time + 81ms, start_time + 82ms, true, [this] { return counters; });
+  EXPECT_EQ(monitor.get_drain_time(), start_time);
+}
+
 TEST_F(LoadMonitorTest, KeepsEveryPacketWhileTheQueueOfStallShrinks) {
   read_packets(200ms);
   now += 100ms;

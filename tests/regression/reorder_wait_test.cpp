@@ -19,5 +19,20 @@ path = [{{name = "a", delay_ms = 14, rate_mbps = 20, grant_interval_ms = 6, harq
   }
 }
 
+TEST(ReorderWaitTest, PathDeathInterruptsTakeoverBriefly) {
+  // Frames have more datagrams than a successor names, and the third path stays unused.
+  const Report report = simulate_parts({R"(duration_s = 4
+robots = 8
+operator = [{name = "alice", robots = [0, 8], delay_ms = 10}]
+traffic = [{peer = "operator", rate_pps = 420, burst = 14},
+           {peer = "operator", direction = "down", priority = "high", rate_pps = 50, size_bytes = 100}]
+path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10},
+        {name = "b", delay_ms = 35, jitter_ms = 3, rate_mbps = 10},
+        {name = "c", delay_ms = 45, jitter_ms = 3, rate_mbps = 10}]
+event = [{at_s = 2.5, spread_s = 0.5, path = "a", state = "blackhole"}])"});
+  EXPECT_LE(report.get_number("/takeovers/commands/longest_gap_ms/p50"), 80);
+  EXPECT_LE(report.get_number("/takeovers/uplink/longest_gap_ms/p50"), 100);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

@@ -255,10 +255,11 @@ TEST_F(DeliveryReportTest, OutcomesAndHintsReturnTokens) {
 }
 
 TEST_F(DeliveryReportTest, ReceiverContinuesAcrossWrapOfTruncatedSequenceNumbers) {
-  receive::Receiver receiver{context, ledger};
+  const path::Paths paths;
+  receive::Receiver receiver{context, paths, ledger};
   const auto receive_datagram = [&](SequenceNumber sequence) {
     receiver.handle_datagram(now, {.datagram_sequence = sequence % (1ULL << 48U)},
-                             {path::make_timestamp(now + 100ms), kDefaultLifetime}, {});
+                             {path::make_timestamp(now + 100ms), kDefaultLifetime}, {}, {});
     return receiver.receive(now);
   };
   for (const SequenceNumber wrap : {1ULL << 16U, 1ULL << 32U, 1ULL << 47U, 1ULL << 48U}) {
@@ -278,10 +279,11 @@ TEST_F(DeliveryReportTest, ReceiverContinuesAcrossWrapOfTruncatedSequenceNumbers
 }
 
 TEST_F(DeliveryReportTest, OverloadedReceiverDeliversBehindGapAlthoughItsTimerIsLate) {
-  receive::Receiver receiver{context, ledger};
+  const path::Paths paths;
+  receive::Receiver receiver{context, paths, ledger};
   receiver.set_overloaded(true);
   receiver.handle_datagram(now, {.slot = 1, .datagram_sequence = 1},
-                           {path::make_timestamp(now + 100ms), kDefaultLifetime}, {});
+                           {path::make_timestamp(now + 100ms), kDefaultLifetime}, {}, {});
   ASSERT_FALSE(receiver.is_readable());
   now = receiver.get_next_timeout() + 30ms;
   receiver.handle_timeout(now);

@@ -182,6 +182,7 @@ class BasicCore : public Interface {
 
   void handle_session_timeouts(TimePoint now) {
     context_.endpoint.has_backlog = load_monitor_.has_backlog();
+    context_.endpoint.drain_time = load_monitor_.get_drain_time();
     context_.endpoint.connection_count = sessions_.get_live_count();
     sessions_.handle_timeout(now);
   }

@@ -57,6 +57,7 @@ void LoadMonitor::finish_read(TimePoint start_time, TimePoint now, bool has_back
   interval_.has_emptied |= !has_backlog;
   has_backlog_ = has_backlog && queue_delay_ > kBacklogDelay;
   if (!has_backlog) {
+    drain_time_ = start_time;
     check_time_ = kNever;
     is_discarding_ = false;
   }

@@ -64,6 +64,8 @@ class LoadMonitor {
 
   /// Returns true if the latest read left packets in the sockets that may be kBacklogDelay old.
   [[nodiscard]] bool has_backlog() const { return has_backlog_; }
+  /// Returns the start of the latest read that emptied the sockets, or kNever before the first.
+  [[nodiscard]] TimePoint get_drain_time() const { return drain_time_; }
   /// Returns when to read next, or kNever if every packet should wake the driver.
   [[nodiscard]] TimePoint get_next_tick() const {
     return ticks_ ? ticks_->get_next_tick() : kNever;
@@ -90,6 +92,7 @@ class LoadMonitor {
   bool has_overflowed_ = false;
   std::optional<TickPolicy> ticks_;  ///< Set by the first read.
   std::size_t read_packet_count_ = 0;
+  TimePoint drain_time_ = kNever;
 
   Duration queue_delay_{};
   /// While the queue is too long: when to check next that it has shrunk from `checked_delay_`.

@@ -11,6 +11,8 @@ constexpr Duration kOverloadTimerMargin = 40ms;
 constexpr Duration kRelayMargin = 20ms;
 /// A shorter wait would drop the datagrams of a slower path that works.
 constexpr Duration kMinRelayWait = 25ms;
+/// How soon a loss is checked again that unread packets may still disprove.
+constexpr Duration kLossCheckInterval = 1ms;
 
 /// Like expand_number, but never before 0, where the sequence starts.
 template <unsigned Bits>
@@ -21,27 +23,30 @@ SequenceNumber expand_sequence(std::uint64_t truncated, SequenceNumber reference
 
 }  // namespace
 
-Receiver::Receiver(path::ConnectionContext& context, DeliveryLedger& ledger)
+Receiver::Receiver(path::ConnectionContext& context, const path::Paths& paths,
+                   DeliveryLedger& ledger)
     : context_(context),
       ledger_(ledger),
-      buffer_(reorder::get_policy(context.config.policy.reorder)) {}
+      buffer_(reorder::get_policy(context.config.policy.reorder)),
+      loss_timer_(paths) {}
 
 void Receiver::handle_datagram(TimePoint now, const path::IncomingPacket& packet,
-                               const wire::DatagramOption& option, Duration reorder_tolerance) {
+                               const wire::DatagramOption& option, estimation::PeerTime send_time,
+                               Duration reorder_tolerance) {
   // A false deadline or lifetime cannot keep a datagram buffered for longer than kMaxLifetime.
   const Duration lifetime = std::min(option.lifetime, kMaxLifetime);
   const TimePoint deadline = std::min(path::expand_timestamp(option.deadline, now), now + lifetime);
   const SequenceNumber sequence =
       expand_sequence<48>(*packet.datagram_sequence, buffer_.get_next_sequence());
-  const auto drop_reason =
-      store_payload(now, sequence, packet.payload, option.fragment,
-                    {.deadline = deadline,
-                     .lifetime = lifetime,
-                     .channel = option.channel,
-                     .priority = option.priority,
-                     .starts_batch = option.starts_batch,
-                     .ends_batch = option.ends_batch},
-                    {packet.slot, reorder_tolerance, option.predecessor_slots});
+  const auto drop_reason = store_payload(
+      now, sequence, packet.payload, option.fragment,
+      {.deadline = deadline,
+       .lifetime = lifetime,
+       .channel = option.channel,
+       .priority = option.priority,
+       .starts_batch = option.starts_batch,
+       .ends_batch = option.ends_batch},
+      {packet.slot, reorder_tolerance, option.predecessor_slots, send_time.time_since_epoch()});
   if (drop_reason) {
     count_drops(*drop_reason, 1);
   } else if (is_overloaded_ || relay_delay_ > 0s) {
@@ -100,6 +105,29 @@ void Receiver::handle_progress(TimePoint now, const wire::SenderProgress& progre
       now, expand_sequence<32>(progress.next_sequence, reference),
       std::min(path::expand_timestamp(progress.latest_deadline, now), now + kMaxLifetime));
   discard_if_stopped();
+}
+
+void Receiver::handle_timeout(TimePoint now) {
+  buffer_.handle_timeout(now);
+  reassembler_.discard_expired(now);
+  if (const auto awaited = buffer_.find_awaited(); awaited && compute_loss_time(*awaited) <= now) {
+    // After a pause or under load, the missing datagram may be in a socket.
+    const TimePoint read_time = std::min(now, context_.endpoint.drain_time);
+    buffer_.skip_lost(now, [&](const reorder::MissingDatagram& missing) {
+      return compute_loss_time(missing) <= read_time;
+    });
+    loss_check_time_ = now + (buffer_.is_readable() ? 0s : kLossCheckInterval);
+  }
+}
+
+TimePoint Receiver::get_next_timeout() const {
+  const auto awaited = buffer_.find_awaited();
+  return std::min({buffer_.get_next_timeout(), reassembler_.get_next_timeout(),
+                   awaited ? std::max(compute_loss_time(*awaited), loss_check_time_) : kNever});
+}
+
+TimePoint Receiver::compute_loss_time(const reorder::MissingDatagram& missing) const {
+  return loss_timer_.compute_loss_time(missing, path::is_driven(context_.config.policy.weight));
 }
 
 std::optional<Datagram> Receiver::receive(TimePoint now) {

@@ -4,8 +4,8 @@
 #include "core/path/connection_context.h"
 #include "core/path/packets.h"
 #include "core/receive/delivery_ledger.h"
+#include "core/receive/loss_timer.h"
 #include "core/receive/reassembler.h"
-#include "core/receive/reorder/reorder_buffer.h"
 
 namespace mpdgram::receive {
 
@@ -13,11 +13,12 @@ namespace mpdgram::receive {
 /// for every sequence number as a delivery or a gap.
 class Receiver {
  public:
-  Receiver(path::ConnectionContext& context, DeliveryLedger& ledger);
+  Receiver(path::ConnectionContext& context, const path::Paths& paths, DeliveryLedger& ledger);
 
   /// `packet` has a datagram sequence number.
   void handle_datagram(TimePoint now, const path::IncomingPacket& packet,
-                       const wire::DatagramOption& option, Duration reorder_tolerance);
+                       const wire::DatagramOption& option, estimation::PeerTime send_time,
+                       Duration reorder_tolerance);
   void handle_progress(TimePoint now, const wire::SenderProgress& progress);
   /// Gives up at `time` on the datagrams before `end` that are still missing then.
   void limit_wait(TimePoint now, SequenceNumber end, TimePoint time) {
@@ -28,10 +29,8 @@ class Receiver {
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
   /// The wait also ends `delay` earlier, so that those datagrams can still cross a second leg.
   void set_relay_delay(Duration delay) { relay_delay_ = delay; }
-  void handle_timeout(TimePoint now) {
-    buffer_.handle_timeout(now);
-    reassembler_.discard_expired(now);
-  }
+  [[nodiscard]] LossTimer& get_loss_timer() { return loss_timer_; }
+  void handle_timeout(TimePoint now);
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
   /// Like receive, but the datagram is neither a delivery nor a gap until settle_datagram.
   [[nodiscard]] std::optional<Datagram> take_datagram(TimePoint now);
@@ -41,9 +40,7 @@ class Receiver {
   void stop_receiving();
 
   [[nodiscard]] bool is_readable() const { return buffer_.is_readable(); }
-  [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min(buffer_.get_next_timeout(), reassembler_.get_next_timeout());
-  }
+  [[nodiscard]] TimePoint get_next_timeout() const;
 
   /// Returns how many datagrams were lost or late, without those that were taken and then dropped.
   [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
@@ -58,6 +55,7 @@ class Receiver {
                                           const reorder::PathHints& hints);
   /// Returns when the wait for the predecessors of a datagram with `deadline` ends at the latest.
   [[nodiscard]] TimePoint compute_wait_end(TimePoint now, TimePoint deadline) const;
+  [[nodiscard]] TimePoint compute_loss_time(const reorder::MissingDatagram& missing) const;
   /// Reports the sequence numbers before `end` that the ledger lacks as a gap, and frees the
   /// messages that the buffer has passed.
   void report_gap_until(SequenceNumber end);
@@ -71,7 +69,9 @@ class Receiver {
   Duration relay_delay_{};
   bool is_stopped_ = false;
   bool is_overloaded_ = false;
+  TimePoint loss_check_time_ = kDistantPast;  ///< The earliest next use of `loss_timer_`.
   reorder::ReorderBuffer buffer_;
+  LossTimer loss_timer_;
   Reassembler reassembler_{context_.endpoint.payload_pool, context_.endpoint.reassembly_size};
 };
 

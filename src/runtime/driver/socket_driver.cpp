@@ -80,6 +80,8 @@ Result<void> SocketDriver::add_extra_descriptor(int descriptor) {
 }
 
 void SocketDriver::process() {
+  // Precedes the poll, so that this pass reads every packet that has arrived by then.
+  const TimePoint start_time = get_time();
   bool has_log_commits = false;
   bool has_extra_input = false;
   for (const std::uint64_t token : resources_.poller.wait_for_events(Duration::zero())) {
@@ -91,7 +93,6 @@ void SocketDriver::process() {
     }
   }
 
-  const TimePoint start_time = get_time();
   read_wall_clock(start_time);
   sockets_.receive_packets(*core_, options_.max_packets_per_pass);
 

@@ -23,6 +23,7 @@ std::optional<DropReason> ReorderBuffer::store_datagram(TimePoint now, SequenceN
   } else {
     entry.has_arrived = true;
     if (hints != nullptr) {
+      entry.latest_send_time = hints->send_time;
       record_hints(sequence, *hints);
     }
     if (is_expired) {
@@ -74,12 +75,28 @@ void ReorderBuffer::expect_datagrams(TimePoint now, SequenceNumber end, TimePoin
   }
 }
 
+void ReorderBuffer::skip_lost(TimePoint now,
+                              absl::FunctionRef<bool(const MissingDatagram&)> is_lost) {
+  std::size_t count = 0;
+  for (Duration send_time = passed_send_time_; count < entries_.size(); ++count) {
+    const Entry& entry = entries_[count];
+    if (entry.has_arrived) {
+      send_time = entry.get_send_time(send_time);
+    } else if (const auto missing = entry.describe_missing(send_time);
+               !missing || !is_lost(*missing)) {
+      break;
+    }
+  }
+  expect_datagrams(now, next_sequence_ + count, now);
+}
+
 std::optional<BufferedDatagram> ReorderBuffer::pop_datagram(TimePoint now) {
   while (is_readable_) {
     BufferedDatagram datagram;
     if (entries_.empty()) {
       next_sequence_ = overflow_end_;
     } else {
+      passed_send_time_ = entries_.front().get_send_time(passed_send_time_);
       datagram = entries_.pop_front().datagram;
       ++next_sequence_;
     }
@@ -142,6 +159,10 @@ void ReorderBuffer::record_hints(SequenceNumber sequence, const PathHints& hints
     if (Entry& entry = entries_[index - step - 1]; !entry.has_last_fragment) {
       entry.slot_mask = 1U << hints.predecessor_slots[step];
     }
+  }
+  for (std::size_t count = index;
+       count > 0 && entries_[count - 1].latest_send_time > hints.send_time; --count) {
+    entries_[count - 1].latest_send_time = hints.send_time;
   }
 }
 

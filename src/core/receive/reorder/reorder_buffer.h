@@ -5,6 +5,8 @@
 #include <optional>
 #include <span>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/duration_math.h"
 #include "base/path_slot.h"
 #include "base/payload_pool.h"
@@ -30,6 +32,16 @@ struct PathHints {
   /// How long after this datagram an earlier one may still arrive on `slot`.
   Duration reorder_tolerance{};
   std::span<const PathSlot> predecessor_slots;  ///< Latest first.
+  Duration send_time = Duration::max();         ///< On the sender's clock, since its epoch.
+};
+
+/// What its neighbours have revealed about a missing datagram.
+struct MissingDatagram {
+  std::bitset<kMaxSubflows> slots;  ///< The paths that it took, or none if they are unknown.
+  /// The PathHints::send_time of a predecessor and of a successor.
+  Duration earliest_send_time{};
+  Duration latest_send_time{};
+  TimePoint release_time;  ///< When the buffer gives up on it without further evidence.
 };
 
 /// Restores the order of one connection's datagrams, and decides when a missing one becomes a gap.
@@ -59,6 +71,8 @@ class ReorderBuffer {
                                                  std::bitset<kMaxSubflows> message_slots);
   /// Notes that every datagram before `end` was sent, with no deadline after `latest_deadline`.
   void expect_datagrams(TimePoint now, SequenceNumber end, TimePoint latest_deadline);
+  /// Gives up on the next missing datagrams for as long as `is_lost` returns true.
+  void skip_lost(TimePoint now, absl::FunctionRef<bool(const MissingDatagram&)> is_lost);
   void prefetch_state() const { entries_.prefetch_back(); }
   void handle_timeout(TimePoint now) { update_head(now); }
 
@@ -76,6 +90,11 @@ class ReorderBuffer {
   [[nodiscard]] TimePoint get_next_timeout() const {
     return is_readable_ || entries_.empty() ? kNever : entries_.front().release_time;
   }
+  /// Returns the datagram for which a successor waits, if any.
+  [[nodiscard]] std::optional<MissingDatagram> find_awaited() const {
+    return is_readable_ || entries_.empty() ? std::nullopt
+                                            : entries_.front().describe_missing(passed_send_time_);
+  }
   /// Returns the earliest deadline of a stored datagram, or kNever. Takes linear time.
   [[nodiscard]] TimePoint find_earliest_deadline() const;
   /// Returns how many datagrams were stored on time and had expired when they were popped.
@@ -83,9 +102,21 @@ class ReorderBuffer {
 
  private:
   struct Entry {
+    [[nodiscard]] Duration get_send_time(Duration fallback) const {
+      return has_arrived && latest_send_time != Duration::max() ? latest_send_time : fallback;
+    }
+    [[nodiscard]] std::optional<MissingDatagram> describe_missing(
+        Duration earliest_send_time) const {
+      return latest_send_time == Duration::max()
+                 ? std::nullopt
+                 : std::optional{MissingDatagram{slot_mask, earliest_send_time, latest_send_time,
+                                                 release_time}};
+    }
+
     BufferedDatagram datagram;  ///< Has no payload while the datagram is missing.
     /// When the wait for this entry ends. Never earlier than that of the entry before it.
     TimePoint release_time = kNever;
+    Duration latest_send_time = Duration::max();  ///< Its own, or that of a successor.
     /// If not 0, the datagram is lost once a later one has arrived on the path of each set bit.
     std::uint8_t slot_mask = 0;
     bool has_last_fragment = false;
@@ -111,6 +142,8 @@ class ReorderBuffer {
   /// After an overflow, the sequence number to continue from once `entries_` is empty.
   SequenceNumber overflow_end_ = 0;
   RingQueue<Entry> entries_;  ///< Starts at `next_sequence_`.
+  /// Of the latest datagram before `next_sequence_` that has arrived.
+  Duration passed_send_time_ = kDistantPast.time_since_epoch();
   StreamMeter stream_;
   bool is_readable_ = false;
   std::uint64_t expired_count_ = 0;

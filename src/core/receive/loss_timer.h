@@ -1,0 +1,44 @@
+#pragma once
+
+#include "core/path/path.h"
+#include "core/receive/reorder/reorder_buffer.h"
+
+namespace mpdgram::receive {
+
+/// Computes when a missing datagram counts as lost although no later datagram has arrived on its
+/// path, as after that path's failure. journal/reorder-stall.md has the measurements.
+class LossTimer {
+ public:
+  explicit LossTimer(const path::Paths& paths) : paths_(paths) {}
+
+  /// `previous_delay` is that of the preceding packet on `slot`, and `rise` the result of
+  /// ArrivalMeter::handle_arrival.
+  void handle_arrival(PathSlot slot, const estimation::Arrival& arrival, Duration previous_delay,
+                      Duration rise);
+  void handle_path_closed(PathSlot slot);
+
+  /// Returns when `missing` is lost unless another packet arrives, or kNever. A silent path counts
+  /// only if `uses_silence`, because its first stall cannot be told from a failure.
+  [[nodiscard]] TimePoint compute_loss_time(const reorder::MissingDatagram& missing,
+                                            bool uses_silence) const;
+
+ private:
+  /// A step up in a path's delay, such as a handover causes.
+  struct Stall {
+    Duration duration{};
+    TimePoint time = kDistantPast;
+  };
+
+  [[nodiscard]] TimePoint compute_path_loss_time(const path::Path& path,
+                                                 const reorder::MissingDatagram& missing,
+                                                 bool uses_silence) const;
+
+  const path::Paths& paths_;
+  std::bitset<kMaxSubflows> closed_slots_;
+  /// The send time of the latest delayed packet, plus its extra delay. A stall of a host or of a
+  /// shared hop delays the packets of all paths as if they had been sent then.
+  estimation::PeerTime resume_time_ = estimation::kDistantPeerPast;
+  std::array<Stall, kMaxSubflows> longest_stalls_;  ///< By slot.
+};
+
+}  // namespace mpdgram::receive
