@@ -46,8 +46,13 @@ void add_path_command(CLI::App& app, int& exit_status) {
   CLI::Option_group& hints = *command.add_option_group("Hints");
   hints.add_option("--priority", options->priority, "0 unused, 1 standby, 2 secondary, 3 primary")
       ->check(CLI::Range(0U, unsigned{kMaxPathPriority}));
-  hints.add_flag("--available,!--unavailable", options->is_available,
-                 "A link state that the kernel does not know, such as a lost registration");
+  CLI::Option* const unavailable = hints.add_flag_callback(
+      "--unavailable", [options] { options->is_available = false; },
+      "The link is down, although the kernel does not know that");
+  hints
+      .add_flag_callback(
+          "--available", [options] { options->is_available = true; }, "End that hint")
+      ->excludes(unavailable);
   hints.add_option("--queued-bytes", options->queued_bytes,
                    "The IP bytes that wait in the modem. It is used for 100 ms");
   hints.require_option(1, 0);

@@ -59,6 +59,15 @@ def test_unavailable_path_returns_when_the_hint_expires(fleet, link):
     wait_for_path(link.gateway, "b", lambda path: path["priority"] == 2)
 
 
+@pytest.mark.parametrize("option", ["--priority=2", "--queued-bytes=1"])
+def test_other_hint_keeps_the_availability(fleet, link, option):
+    result = fleet.run_command("path", link.robot.state_directory, "b", option, "--expires-s=600")
+    assert result.returncode == 0, result.stderr
+    fleet.run_command("path", link.robot.state_directory, "a", "--priority=7", "--expires-s=600")
+    wait_for_path(link.robot, "a", lambda path: path["priority"] == 7)
+    assert wait_for_path(link.robot, "b", bool)["status"] != "link_down"
+
+
 def test_reported_queue_diverts_datagrams_from_the_preferred_path(link, clients):
     manager, server = clients.attach_client(link.robot), clients.attach_client(link.gateway, [0])
 
@@ -100,6 +109,7 @@ def test_invalid_requests_name_their_cause(fleet, link, clients):
     for arguments, status, message in [
         (("path", state, "c", "--priority=1"), 1, "no path is named"),
         (("path", state, "a"), 2, "--priority"),
+        (("path", state, "a", "--available", "--unavailable"), 2, "excludes"),
         (("path", state, "a", "--priority=1", "--expires-s=601"), 2, "--expires-s"),
         (("path", state / "absent", "a", "--priority=1"), 1, "cannot attach"),
         (("lease", "acquire", state, "r1"), 1, "not an operator"),

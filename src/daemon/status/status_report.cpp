@@ -286,7 +286,7 @@ bool is_faulty(const PathStatistics& path) {
 std::string describe_outage(const PathStatistics& path) {
   switch (get_two_way_status(path)) {
     case PathStatus::link_down:
-      return "link_down (no interface, carrier or address)";
+      return "link_down (no interface, carrier or address, or a client's hint)";
     case PathStatus::no_route:
       return "no_route (or the gateway's name is unresolved)";
     case PathStatus::joining:
