@@ -49,6 +49,7 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
       analysis.violations.merge_with(
           find_takeover_violations(takeover, input.lifecycle, input.scenario));
       analysis.takeovers.add_robot(takeover, input.lifecycle, input.scenario);
+      analysis.bystanders.add_robot(takeover, traffic_start);
       for (const auto& [sender, datagrams] : takeover.senders) {
         measure_outcome_delays(input, sender, datagrams, analysis.max_outcome_delay);
       }
@@ -69,6 +70,7 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
     analysis.connections.merge_with(measure_connections(*history, input.lifecycle, outages));
     analysis.robots.push_back(
         measure_traffic(input.scenario, *history, promise, traffic_start, analysis.totals));
+    analysis.bystanders.add_robot(*history, traffic_start);
     analysis.balance.add_robot(*history, input.lifecycle, traffic_start + input.scenario.duration);
   }
   return analysis;
@@ -94,6 +96,7 @@ Result<RobotAnalysis> analyze_fleet(const AnalysisInput& input, std::size_t max_
     fleet.violations.merge_with(part->violations);
     fleet.takeovers.merge_with(part->takeovers);
     fleet.max_outcome_delay = std::max(fleet.max_outcome_delay, part->max_outcome_delay);
+    fleet.bystanders.merge_with(part->bystanders);
     fleet.totals.merge_with(part->totals);
     fleet.balance.merge_with(part->balance);
     fleet.connections.merge_with(part->connections);

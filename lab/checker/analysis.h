@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "lab/checker/bystander_metrics.h"
 #include "lab/checker/connection_metrics.h"
 #include "lab/checker/gateway_balance.h"
 #include "lab/checker/report.h"
@@ -14,12 +15,14 @@ namespace mpdgram::checker {
 
 /// What the checker found in the histories of a range of robots.
 struct RobotAnalysis {
-  explicit RobotAnalysis(const scenario::Scenario& scenario) : totals(scenario) {}
+  explicit RobotAnalysis(const scenario::Scenario& scenario)
+      : totals(scenario), bystanders(scenario) {}
 
   Violations violations;
   TrafficTotals totals;
   ConnectionMetrics connections;
   TakeoverMetrics takeovers;
+  BystanderMetrics bystanders;
   std::vector<RobotTraffic> robots;
   GatewayBalance balance;        ///< When the traffic ends.
   Duration max_outcome_delay{};  ///< From a deadline to its outcome, in the sender's running time.

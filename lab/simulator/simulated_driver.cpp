@@ -146,9 +146,9 @@ bool SimulatedDriver::record_key_exchange(std::span<const std::byte> bytes) {
   if (handshake::decode_response(*view)) {  // A gateway repeats a Response from its state.
     return answered_requests_.insert(view->header.connection_id).second;
   }
-  // The reply to a probe has the same option without fields, which decodes as `unauthorized`.
   const auto rejection = handshake::decode_rejection(*view);
-  return rejection && rejection->code != handshake::RejectionCode::unauthorized;
+  return view->header.type == wire::PacketType::reset && rejection &&
+         rejection->code != handshake::RejectionCode::unauthorized;
 }
 
 void SimulatedDriver::send_packet(const Transmit& transmit) {

@@ -70,6 +70,36 @@ TEST(ZoneTest, ReportHasTheGapThatNeverEnds) {
   EXPECT_NEAR(report.get_number("/takeovers/uplink/longest_gap_ms/max"), 2000, 100);
 }
 
+constexpr std::string_view kDrivenFleet = R"(
+  duration_s = 4
+  robots = 8
+  gateways = 6
+  path = [{name = "a", delay_ms = 20, jitter_ms = 3}, {name = "b", delay_ms = 30}]
+  operator = [{name = "driver", delay_ms = 2}]
+  traffic = [{direction = "down", peer = "operator", priority = "high", rate_pps = 50, size_bytes = 100},
+             {peer = "operator", rate_pps = 100, burst = 2}])";
+constexpr std::string_view kFirstThreeGatewaysFail = R"(
+  event = [{at_s = 3, gateway = 0, action = "kill"}, {at_s = 3, gateway = 1, action = "kill"},
+           {at_s = 3, gateway = 2, action = "kill"}])";
+
+TEST(ZoneTest, StandbyInAnotherZoneKeepsCommandGapUnder200Milliseconds) {
+  const Report report =
+      simulate_parts({kDrivenFleet, kFirstThreeGatewaysFail,
+                      "zone = [{name = 'a', gateways = [0, 3]}, {name = 'b', gateways = [3, 6]}]"});
+  EXPECT_GT(report.get_number("/takeovers/unplanned_resets"), 0);
+  EXPECT_LE(report.get_number("/takeovers/commands/longest_gap_ms/max"), 200);
+  EXPECT_EQ(report.get_number("/bystanders/worst_100ms_on_time_ratio/takeovers"), 1);
+}
+
+TEST(ZoneTest, LossOfNearRegionStopsCommandsForUnder400Milliseconds) {
+  const Report report = simulate_parts({kDrivenFleet, kFirstThreeGatewaysFail, R"(
+    zone = [{name = "a", region = "near", gateways = [0, 2]},
+            {name = "b", region = "near", gateways = [2, 3]},
+            {name = "a-far", region = "far", gateways = [3, 6], delay_ms = 15}])"});
+  EXPECT_GE(report.get_number("/takeovers/commands/longest_gap_ms/p50"), 150);
+  EXPECT_LE(report.get_number("/takeovers/commands/longest_gap_ms/max"), 400);
+}
+
 TEST(ZoneTest, RepeatedResponsesAndProbesCostNoKeyExchange) {
   const Report report = simulate_parts({R"(
     duration_s = 4

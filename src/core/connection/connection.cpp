@@ -281,6 +281,17 @@ RttRange Connection::get_rtt_range() const {
   return {std::min(range.min, range.max), range.max};
 }
 
+std::optional<PathId> Connection::find_fastest_path(TimePoint now) const {
+  const Path* fastest = nullptr;
+  for (const Path* path : state_.paths.list_paths()) {
+    if (state_.paths.is_responsive(now, *path) &&
+        (fastest == nullptr || state_.paths.get_rtt(*path) < state_.paths.get_rtt(*fastest))) {
+      fastest = path;
+    }
+  }
+  return fastest != nullptr ? std::optional{fastest->routes.get_route().path} : std::nullopt;
+}
+
 PathTimes Connection::list_receive_times() const {
   PathTimes times;
   for (const Path* path : state_.paths.list_paths()) {

@@ -145,6 +145,8 @@ class Connection {
   }
   /// Returns the range of the open subflows' smoothed round-trip times, or zeros without any.
   [[nodiscard]] RttRange get_rtt_range() const;
+  /// Robot only: returns the responsive path with the shortest round trip, if there is one.
+  [[nodiscard]] std::optional<PathId> find_fastest_path(TimePoint now) const;
   [[nodiscard]] std::size_t count_responsive_paths(TimePoint now) const;
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   /// Robot only: returns that time for each path with an open subflow.

@@ -14,6 +14,8 @@ using wire::ResetCode;
 constexpr RateLimit kUnauthenticatedReplyLimit{.events_per_second = 20'000, .burst_size = 512};
 /// Enough for the rounds of FailoverEvidence on every path.
 constexpr RateLimit kHalfOpenPacketLimit{.events_per_second = 500, .burst_size = 128};
+/// While packets wait in the socket, pings must take little of the sessions' time.
+constexpr RateLimit kLaggingPingLimit{.events_per_second = 2000, .burst_size = 512};
 constexpr RateLimit kRobotHandshakeLimit{.events_per_second = 10, .burst_size = 10};
 /// Forged Requests can exhaust that limit. A host that returns a cookie may have this many more.
 constexpr std::size_t kMaxHandshakesPerHost = 4;
@@ -85,6 +87,9 @@ std::optional<DropReason> Listener::handle_packet(TimePoint now, const ReceivedP
   }
   if (handshake::is_probe(view)) {
     return handle_probe(input);
+  }
+  if (handshake::is_ping(view)) {
+    return handle_ping(input);
   }
   if (handshake::is_list_transfer(view)) {
     return publisher_.handle_part_request(now, packet, view);
@@ -200,6 +205,20 @@ std::optional<DropReason> Listener::handle_probe(const Input& input) {
   auto reply = handshake::encode_probe_reply(input.view.header);
   handshake::append_mac(handshake->header_key, reply);
   replies_.push_reply(input.packet, reply);
+  return std::nullopt;
+}
+
+/// A draining gateway stays silent, so that a searching robot prefers the others.
+std::optional<DropReason> Listener::handle_ping(const Input& input) {
+  if (load_.get_request_pacer().is_lagging(input.now) &&
+      !ping_limiter_.take_token(input.now, kLaggingPingLimit)) {
+    return DropReason::rate_limited;
+  }
+  if (is_accepting_) {
+    replies_.push_reply(
+        input.packet,
+        handshake::encode_ping_reply(input.view.header, input.now - input.packet.arrival_time));
+  }
   return std::nullopt;
 }
 

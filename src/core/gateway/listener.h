@@ -56,6 +56,7 @@ class Listener {
   std::optional<DropReason> handle_repeated_request(const Input& input,
                                                     HalfOpenHandshake& handshake);
   std::optional<DropReason> handle_probe(const Input& input);
+  std::optional<DropReason> handle_ping(const Input& input);
   [[nodiscard]] bool charge_budget(const Input& input);
   void demand_cookie(const Input& input);
   std::optional<DropReason> admit_robot(const Input& input, const AuthenticatedRequest& request);
@@ -97,6 +98,7 @@ class Listener {
   handshake::CookieIssuer cookies_;
   HalfOpenTable half_open_;
   RateLimiter reply_limiter_;
+  RateLimiter ping_limiter_;
   handshake::ReplyQueue replies_;
 };
 

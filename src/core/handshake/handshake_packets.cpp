@@ -44,6 +44,23 @@ void write_probe_option(wire::ByteWriter& writer) {
   wire::begin_option(OptionType::handshake, 0, writer);
 }
 
+/// The handshake option of a ping and its reply has one byte: `queue_delay` in milliseconds.
+HandshakePacket encode_ping_packet(const wire::PacketHeader& header, Duration queue_delay) {
+  const std::array body{static_cast<std::byte>(
+      std::clamp<Duration::rep>(queue_delay / std::chrono::milliseconds{1}, 0, UINT8_MAX))};
+  return encode_packet(header, [&](wire::ByteWriter& writer) {
+    wire::encode_option(wire::Option{.type = OptionType::handshake, .body = body}, writer);
+  });
+}
+
+std::optional<Duration> decode_ping_packet(const wire::PacketView& view, PacketType type) {
+  const auto body = wire::find_option(view.options, OptionType::handshake);
+  if (view.header.type != type || !body || body->empty()) {
+    return std::nullopt;
+  }
+  return std::chrono::milliseconds{std::to_integer<int>(body->front())};
+}
+
 /// MP_KEY takes the start of `message`. The handshake option takes `prefix` and the remainder.
 void write_noise_message(std::uint32_t multipath_identifier, crypto::ByteView prefix,
                          const NoiseMessage& message, wire::ByteWriter& writer) {
@@ -121,6 +138,14 @@ HandshakePacket encode_probe_reply(const wire::PacketHeader& probe) {
   return encode_packet(make_reply_header(probe, PacketType::sync_ack, 0), write_probe_option);
 }
 
+HandshakePacket encode_ping(ConnectionId id, PacketNumber number) {
+  return encode_ping_packet(make_robot_header(PacketType::sync, id, number), {});
+}
+
+HandshakePacket encode_ping_reply(const wire::PacketHeader& ping, Duration queue_delay) {
+  return encode_ping_packet(make_reply_header(ping, PacketType::sync_ack, 0), queue_delay);
+}
+
 HandshakePacket encode_reset(const wire::PacketHeader& received, const wire::ResetCause& cause,
                              const wire::Option& option) {
   const PacketNumber number =
@@ -173,8 +198,16 @@ std::optional<Rejection> decode_rejection(const wire::PacketView& view) {
 }
 
 bool is_probe(const wire::PacketView& view) {
-  return view.header.type == PacketType::sync &&
-         wire::find_option(view.options, OptionType::handshake);
+  const auto body = wire::find_option(view.options, OptionType::handshake);
+  return view.header.type == PacketType::sync && body && body->empty();
+}
+
+bool is_ping(const wire::PacketView& view) {
+  return decode_ping_packet(view, PacketType::sync).has_value();
+}
+
+std::optional<Duration> decode_ping_reply(const wire::PacketView& view) {
+  return decode_ping_packet(view, PacketType::sync_ack);
 }
 
 std::optional<Cookie> find_cookie(const wire::PacketView& view) {

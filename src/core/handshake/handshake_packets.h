@@ -75,6 +75,11 @@ struct Rejection {
 /// Returns a Sync that a gateway answers once it has accepted the Request with `request_id`.
 [[nodiscard]] HandshakePacket encode_probe(ConnectionId request_id, PacketNumber number);
 [[nodiscard]] HandshakePacket encode_probe_reply(const wire::PacketHeader& probe);
+/// Returns a Sync that any gateway that accepts robots answers, without state.
+[[nodiscard]] HandshakePacket encode_ping(ConnectionId id, PacketNumber number);
+/// `queue_delay` is for how long `ping` has waited in the gateway's socket.
+[[nodiscard]] HandshakePacket encode_ping_reply(const wire::PacketHeader& ping,
+                                                Duration queue_delay);
 /// Returns a Reset that answers `received` without state (RFC 4340 section 8.3.1).
 [[nodiscard]] HandshakePacket encode_reset(const wire::PacketHeader& received,
                                            const wire::ResetCause& cause,
@@ -87,6 +92,9 @@ struct Rejection {
 [[nodiscard]] std::optional<ResponseContent> decode_response(const wire::PacketView& view);
 [[nodiscard]] std::optional<Rejection> decode_rejection(const wire::PacketView& view);
 [[nodiscard]] bool is_probe(const wire::PacketView& view);
+[[nodiscard]] bool is_ping(const wire::PacketView& view);
+/// Returns the `queue_delay` of encode_ping_reply, or nothing if `view` is another packet.
+[[nodiscard]] std::optional<Duration> decode_ping_reply(const wire::PacketView& view);
 [[nodiscard]] std::optional<Cookie> find_cookie(const wire::PacketView& view);
 /// Returns when `cookie` was issued, on the gateway's clock.
 [[nodiscard]] TimePoint read_issue_time(const Cookie& cookie);

@@ -59,12 +59,18 @@ Connector::Connector(TimePoint now, const RobotCoreConfig& config, const LocalPa
       policy_(now),
       handover_(sessions),
       permanent_standby_(sessions),
-      search_(config, paths, events, random) {
-  search_.start(now, {cause_});
+      search_(config, paths, events, random),
+      placement_(search_.get_robot_key(), search_.get_gateways(), paths, random) {
+  search_.start(now, {.cause = cause_, .pings_first = true});
 }
 
 std::optional<DropReason> Connector::handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                    const wire::PacketView& view) {
+  if (handshake::decode_ping_reply(view)) {
+    search_.handle_ping_reply(now, packet, view);
+    placement_.handle_packet(now, packet, view);
+    return std::nullopt;
+  }
   const auto setup = search_.handle_packet(now, packet, view);
   if (!setup) {
     return setup.error();
@@ -82,6 +88,7 @@ void Connector::handle_path_change(TimePoint now, PathId path_id) {
   policy_.handle_path_change(now, path_id);
   if (path.link_state == LinkState::up) {
     search_.handle_path_change(now);
+    placement_.handle_path_change(now);
   }
 }
 
@@ -99,10 +106,27 @@ void Connector::handle_timeout(TimePoint now) {
     });
   }
   update_state(now);
-  const bool has_begun_search_round = search_.is_active() && search_.handle_timeout(now);
-  if (has_begun_search_round || permanent_standby_.handle_timeout(now)) {
+  improve_placement(now);
+  if (search_.handle_timeout(now) || permanent_standby_.handle_timeout(now)) {
     probe_gateway(now);
   }
+}
+
+void Connector::improve_placement(TimePoint now) {
+  if (is_stopped_ || now < placement_.get_next_timeout()) {
+    return;
+  }
+  const auto advice = placement_.handle_timeout(now, *sessions_.find_session(current_id_));
+  // An operator that cannot reach the better gateways has the last word.
+  if (cause_ != SearchCause::none || operator_locator_.has_lost_contact()) {
+    return;
+  }
+  if (advice == PlacementMonitor::Advice::move_nearer) {
+    policy_.handle_move_request(now, {wire::MoveCause::distance});
+  } else if (advice == PlacementMonitor::Advice::replace_standby) {
+    permanent_standby_.abort_session(now);
+  }
+  update_state(now);
 }
 
 void Connector::update_state(TimePoint now) {
@@ -122,9 +146,14 @@ void Connector::update_state(TimePoint now) {
   activation_time_ = kNever;
   follow_operator(now);
   update_permanent_standby(now);
-  if (!standby_id_) {
-    return;
+  if (standby_id_) {
+    update_standby(now);
   }
+  placement_.observe_sessions(now, sessions_.find_session(current_id_),
+                              permanent_standby_.find_session());
+}
+
+void Connector::update_standby(TimePoint now) {
   const endpoint::Session* standby = sessions_.find_session(*standby_id_);
   if (standby == nullptr) {
     abort_standby(now);
@@ -168,6 +197,7 @@ TimePoint Connector::get_next_timeout() const {
   const bool has_session = !is_stopped_ && cause_ != SearchCause::disconnected;
   return std::min({search_.get_next_timeout(), handover_.get_next_timeout(), activation_time_,
                    departure_time_, hold_.end_time, permanent_standby_.get_next_timeout(),
+                   has_session ? placement_.get_next_timeout() : kNever,
                    has_session ? policy_.get_next_timeout() : kNever});
 }
 
@@ -339,12 +369,8 @@ void Connector::update_permanent_standby(TimePoint now) {
     if (now >= activation_time_) {
       set_standby(now, *permanent_standby_.release_session());
       activate_standby(now);
-    } else if (permanent_standby_.is_collecting()) {
-      search_.stop();
-    } else if (!search_.is_active()) {
-      // The standby's gateway may have failed too.
-      search_.defer_gateway(now, standby->get_peer(), kFailedGatewayDelay);
-      start_search(now);
+    } else {
+      check_standby_gateway(now, *current, *standby);
     }
   } else if (cause_ == SearchCause::disconnected ||
              (policy_.is_draining() && cause_ != SearchCause::none)) {
@@ -355,6 +381,30 @@ void Connector::update_permanent_standby(TimePoint now) {
       permanent_standby_.abort_session(now);
       start_search(now);
     }
+  }
+}
+
+void Connector::check_standby_gateway(TimePoint now, const endpoint::Session& current,
+                                      const endpoint::Session& standby) {
+  if (permanent_standby_.is_answering()) {
+    search_.stop();
+    return;
+  }
+  if (permanent_standby_.is_collecting()) {
+    const LivenessScan& scan = search_.get_scan();
+    const TimePoint due_time =
+        permanent_standby_.get_evidence().get_first_answer_time() + get_answer_timeout(standby);
+    const TimePoint search_time =
+        scan.has_answered(standby.get_peer()) ? kNever : std::max(due_time, scan.get_result_time());
+    if (now < search_time) {
+      search_.scan_gateways(now, current.get_peer(), get_answer_timeout(current));
+      activation_time_ = std::min(activation_time_, search_time);
+      return;
+    }
+  }
+  if (!search_.is_active()) {
+    search_.defer_gateway(now, standby.get_peer(), kFailedGatewayDelay);
+    start_search(now);
   }
 }
 
@@ -418,6 +468,9 @@ TimePoint Connector::prepare_activation(TimePoint now, const endpoint::Session& 
   }
   if (cause_ == SearchCause::silence) {  // The draining gateway cannot permit the move.
     return cause_time_ + kDrainSilenceTolerance;
+  }
+  if (policy_.is_moving_nearer() && operator_locator_.is_missing_at(standby)) {
+    return kNever;  // The migration offer expires.
   }
   return departure_.prepare(now, *current, standby, latest_open_time_,
                             is_move_permitted_ && !operator_locator_.is_missing_at(standby));

@@ -5,6 +5,7 @@
 #include "core/robot/move_policy.h"
 #include "core/robot/operator_locator.h"
 #include "core/robot/permanent_standby.h"
+#include "core/robot/placement_monitor.h"
 
 namespace mpdgram::robot {
 
@@ -25,6 +26,7 @@ class Connector {
   void handle_path_change(TimePoint now, PathId path_id);
   void set_gateways(TimePoint now, std::span<const KnownGateway> gateways) {
     search_.set_gateways(now, gateways);
+    placement_.handle_table_change(now);
   }
   void handle_timeout(TimePoint now);
   /// Call it after every input to a session.
@@ -33,7 +35,8 @@ class Connector {
   void stop(TimePoint now);
 
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer) {
-    return search_.poll_transmit(now, buffer);
+    const auto transmit = search_.poll_transmit(now, buffer);
+    return transmit ? transmit : placement_.poll_transmit(now, buffer);
   }
   [[nodiscard]] TimePoint get_next_timeout() const;
 
@@ -77,9 +80,14 @@ class Connector {
   void probe_gateway(TimePoint now);
   void start_search(TimePoint now);
   void open_session(TimePoint now, const endpoint::SessionSetup& setup);
+  void update_standby(TimePoint now);
   /// Repeats the standby's handshake on another path if its Ack stays unanswered.
   void check_first_subflow(TimePoint now);
   void update_permanent_standby(TimePoint now);
+  /// During an alarm, searches for another gateway once that of `standby` seems to have failed too.
+  void check_standby_gateway(TimePoint now, const endpoint::Session& current,
+                             const endpoint::Session& standby);
+  void improve_placement(TimePoint now);
   /// Moves to the permanent standby, or replaces it, if the operator needs that.
   void follow_operator(TimePoint now);
   void set_standby(TimePoint now, ConnectionId id);
@@ -114,6 +122,7 @@ class Connector {
   PermanentStandby permanent_standby_;
   OperatorLocator operator_locator_;
   GatewaySearch search_;
+  PlacementMonitor placement_;
 };
 
 }  // namespace mpdgram::robot

@@ -22,6 +22,11 @@ constexpr Duration kFallbackDelay = 2 * kSilentCandidateDelay;
 /// A failover has no time to wait for a lost Request, and repeats the first one after this time,
 /// which leaves enough of an early train of probes.
 constexpr Duration kFailoverRepeatDelay = 10ms;
+/// A failover pings from kFailoverRepeatDelay on, except on lossy paths, which exceed this rate of
+/// alarms. There it waits until the first candidate's answer is overdue.
+constexpr RateLimit kEarlyScanLimit{.events_per_second = 1, .burst_size = 3};
+/// A robot whose first pings get no answer in this time contacts the gateways in their order.
+constexpr Duration kFirstPingTimeout = 300ms;
 /// The robot count in a migration offer is soon outdated, and too many robots would then follow
 /// theirs. It is therefore sent to each gateway once, and to none after this time.
 constexpr Duration kMaxMigrationOfferAge = 500ms;
@@ -72,12 +77,36 @@ void GatewaySearch::start(TimePoint start_time, const SearchGoal& goal) {
         std::ranges::find(members_.gateways, *skipped) - members_.gateways.begin() + 1;
   }
   start_time_ = std::min(start_time_, start_time);
-  members_.next_time = std::min(members_.next_time, start_time);
+  members_.next_time = std::min(members_.next_time, start_time + get_first_candidate_delay());
+  if (goal.pings_first) {
+    scan_.start(start_time, kInitialRoundInterval, std::nullopt);
+  } else if (goal.cause == SearchCause::silence) {
+    start_failover_scan(start_time, *goal.current_gateway, goal.answer_timeout);
+  } else if (!goal.migration_offer && members_.gateways.size() > 1) {
+    scan_.start(start_time + kInitialRoundInterval, kSilentCandidateDelay, goal.current_gateway);
+  }
   const Duration fallback_delay = members_.gateways.empty() ? 0s : kFallbackDelay;
   fallbacks_.next_time = std::min(fallbacks_.next_time, start_time + fallback_delay);
 }
 
+void GatewaySearch::scan_gateways(TimePoint now, PeerId gateway, Duration answer_timeout) {
+  abandon_handshakes();
+  start_failover_scan(now, gateway, answer_timeout);
+}
+
+void GatewaySearch::start_failover_scan(TimePoint now, PeerId gateway, Duration answer_timeout) {
+  if (!scan_.is_active()) {
+    const bool is_early = early_scans_.take_token(now, kEarlyScanLimit);
+    scan_.start(now + (is_early ? kFailoverRepeatDelay : answer_timeout), answer_timeout, gateway);
+  }
+}
+
 void GatewaySearch::stop() {
+  abandon_handshakes();
+  scan_.stop();
+}
+
+void GatewaySearch::abandon_handshakes() {
   candidates_.clear();
   start_time_ = kNever;
   members_ = {};
@@ -93,8 +122,11 @@ void GatewaySearch::handle_path_change(TimePoint now) {
     return;
   }
   start_time_ = now;
+  if (goal_.pings_first || !candidates_.empty()) {
+    scan_.restart(now);
+  }
   if (candidates_.empty()) {
-    members_.next_time = now;
+    members_.next_time = now + get_first_candidate_delay();
     members_.next_index = 0;
   }
   for (Candidate& candidate : candidates_) {
@@ -154,7 +186,34 @@ Result<std::optional<endpoint::SessionSetup>, DropReason> GatewaySearch::handle_
   return std::nullopt;
 }
 
+void GatewaySearch::handle_ping_reply(TimePoint now, const ReceivedPacket& packet,
+                                      const wire::PacketView& view) {
+  const auto gateway = scan_.handle_packet(now, packet, view);
+  if (!gateway || !is_active()) {
+    return;
+  }
+  TimePoint next_time = std::min(members_.next_time, now + LivenessScan::kGatheringTime);
+  for (Candidate& candidate : candidates_) {
+    if (candidate.attempt.get_gateway() == gateway) {
+      candidate.has_answered_ping = true;
+      scan_.discard_answer(*gateway);
+    }
+    // A gateway that answers pings may have a queue of Requests, which more of them would prolong.
+    if (candidate.has_reply) {
+      return;
+    }
+    if (candidate.has_answered_ping && !candidate.hinted_reason) {
+      next_time = std::max(next_time, candidate.start_time + kSilentCandidateDelay);
+    }
+  }
+  members_.next_time = next_time;
+}
+
 bool GatewaySearch::handle_timeout(TimePoint now) {
+  scan_.handle_timeout(now);
+  if (!is_active()) {
+    return false;
+  }
   remove_expired_candidates(now);
   if (next_epoch_ > epoch_limit_) {
     for (Cycle* cycle : {&members_, &fallbacks_}) {
@@ -166,7 +225,9 @@ bool GatewaySearch::handle_timeout(TimePoint now) {
   }
   if (now >= fallbacks_.next_time) {
     fallbacks_.next_time = now + kSilentCandidateDelay;
-    add_candidate(now, fallbacks_, kMaxFallbackCount);
+    if (const auto gateway = select_gateway(now, fallbacks_, kMaxFallbackCount)) {
+      add_candidate(now, *gateway);
+    }
   }
   bool has_begun_evidence_round = false;
   for (Candidate& candidate : candidates_) {
@@ -188,12 +249,12 @@ std::optional<Transmit> GatewaySearch::poll_transmit(TimePoint now, std::span<st
       return transmit;
     }
   }
-  return std::nullopt;
+  return scan_.poll_transmit(now, buffer);
 }
 
 TimePoint GatewaySearch::get_next_timeout() const {
-  TimePoint timeout =
-      std::min(members_.next_time, fallbacks_.gateways.empty() ? kNever : fallbacks_.next_time);
+  TimePoint timeout = std::min({members_.next_time, scan_.get_next_timeout(),
+                                fallbacks_.gateways.empty() ? kNever : fallbacks_.next_time});
   for (const Candidate& candidate : candidates_) {
     timeout = std::min({timeout, candidate.round_time, candidate.prober.get_next_timeout(),
                         candidate.get_expiry_time()});
@@ -202,9 +263,29 @@ TimePoint GatewaySearch::get_next_timeout() const {
 }
 
 void GatewaySearch::update_cycles() {
-  members_.gateways = gateways_.list_members(goal_.current_gateway);
+  const bool is_planned = goal_.migration_offer || goal_.cause == SearchCause::drain;
+  members_.gateways = is_planned ? gateways_.list_members(goal_.current_gateway)
+                                 : gateways_.list_candidates(goal_.current_gateway);
+  if (goal_.migration_offer) {
+    std::erase_if(members_.gateways, [&](PeerId gateway) { return !is_offer_target(gateway); });
+  }
   fallbacks_.gateways =
       is_optional() ? std::vector<PeerId>{} : gateways_.list_fallbacks(goal_.current_gateway);
+}
+
+bool GatewaySearch::is_offer_target(PeerId gateway) const {
+  switch (goal_.migration_offer->cause) {
+    case wire::MoveCause::imbalance:
+      return gateways_.get_tier(gateway) <= gateways_.get_tier(*goal_.current_gateway);
+    case wire::MoveCause::distance:
+      return gateways_.is_nearer(gateway, *goal_.current_gateway);
+    default:
+      return true;
+  }
+}
+
+Duration GatewaySearch::get_first_candidate_delay() const {
+  return goal_.pings_first && members_.gateways.size() > 1 ? kFirstPingTimeout : 0s;
 }
 
 void GatewaySearch::postpone_candidates(TimePoint time) {
@@ -243,54 +324,71 @@ void GatewaySearch::add_member(TimePoint now) {
     }
     return;
   }
-  const bool is_first = now < start_time_ + goal_.answer_timeout;
-  const bool probes_early = goal_.probes_early && now < start_time_ + 2 * goal_.answer_timeout;
+  const auto responder = find_responder(now);
+  const bool is_first = !responder && now < start_time_ + goal_.answer_timeout;
   members_.next_time = now + (is_first ? goal_.answer_timeout : kSilentCandidateDelay);
-  if (Candidate* candidate = add_candidate(now, members_, kMaxMemberCount);
-      candidate != nullptr && probes_early) {
-    candidate->prober.start_early(now, now + goal_.answer_timeout);
-  }
+  const auto gateway = responder ? responder : select_gateway(now, members_, kMaxMemberCount);
   if (goal_.migration_offer) {
     next_migration_offer_index_ = members_.next_index;
   }
+  if (!gateway) {
+    return;
+  }
+  Candidate& candidate = add_candidate(now, *gateway);
+  candidate.has_answered_ping = responder.has_value();
+  scan_.discard_answer(*gateway);
+  // If a gateway answers a ping while two others are silent, the alarm is hardly a false one.
+  if (goal_.cause == SearchCause::silence && (responder || (goal_.probes_early && is_first))) {
+    candidate.prober.start_early(now, now + goal_.answer_timeout);
+  }
 }
 
-GatewaySearch::Candidate* GatewaySearch::add_candidate(TimePoint now, Cycle& cycle,
-                                                       std::ptrdiff_t max_count) {
+std::optional<PeerId> GatewaySearch::select_gateway(TimePoint now, Cycle& cycle,
+                                                    std::ptrdiff_t max_count) const {
   const auto is_pending = [&](const Candidate& candidate) {
     return !candidate.hinted_reason &&
            std::ranges::count(cycle.gateways, candidate.attempt.get_gateway()) != 0;
   };
   if (std::ranges::count_if(candidates_, is_pending) >= max_count) {
-    return nullptr;
+    return std::nullopt;
   }
   for (std::size_t step = 0; step < cycle.gateways.size(); ++step) {
     const PeerId gateway = cycle.gateways[cycle.next_index++ % cycle.gateways.size()];
-    if (!is_eligible(now, gateway)) {
-      continue;
+    if (is_eligible(now, gateway)) {
+      return gateway;
     }
-    const path::TransferConfig config{.peer = gateway,
-                                      .epoch = next_epoch_++,
-                                      .is_robot = true,
-                                      .is_operator = config_.is_operator,
-                                      .policy = config_.policy,
-                                      .random_seed = random_.draw_integer()};
-    const Peer& identity = *gateways_.find_identity(gateway);
-    const bool is_slow =
-        now - start_time_ >= kSlowAttemptTimeout &&
-        std::ranges::count(candidates_, kSlowAttemptTimeout, &Candidate::timeout) == 0;
-    const Duration timeout = is_slow ? kSlowAttemptTimeout : kSilentAttemptTimeout;
-    const RequestOptions options{.migration_offer = make_migration_offer(),
-                                 .is_epoch_unverified = is_epoch_unverified_,
-                                 .instance = config_.instance};
-    candidates_.push_back(
-        {.attempt{key_pair_, identity, config_.get_cipher(), config, random_, options},
-         .start_time = now,
-         .timeout = timeout,
-         .round_time = now});
-    return &candidates_.back();
   }
-  return nullptr;
+  return std::nullopt;
+}
+
+std::optional<PeerId> GatewaySearch::find_responder(TimePoint now) const {
+  const auto responder = std::ranges::find_if(members_.gateways, [&](PeerId gateway) {
+    return scan_.has_answered(gateway) && is_eligible(now, gateway);
+  });
+  return responder != members_.gateways.end() ? std::optional{*responder} : std::nullopt;
+}
+
+GatewaySearch::Candidate& GatewaySearch::add_candidate(TimePoint now, PeerId gateway) {
+  const path::TransferConfig config{.peer = gateway,
+                                    .epoch = next_epoch_++,
+                                    .is_robot = true,
+                                    .is_operator = config_.is_operator,
+                                    .policy = config_.policy,
+                                    .random_seed = random_.draw_integer()};
+  const Peer& identity = *gateways_.find_identity(gateway);
+  const bool is_slow =
+      now - start_time_ >= kSlowAttemptTimeout &&
+      std::ranges::count(candidates_, kSlowAttemptTimeout, &Candidate::timeout) == 0;
+  const Duration timeout = is_slow ? kSlowAttemptTimeout : kSilentAttemptTimeout;
+  const RequestOptions options{.migration_offer = make_migration_offer(),
+                               .is_epoch_unverified = is_epoch_unverified_,
+                               .instance = config_.instance};
+  candidates_.push_back(
+      {.attempt{key_pair_, identity, config_.get_cipher(), config, random_, options},
+       .start_time = now,
+       .timeout = timeout,
+       .round_time = now});
+  return candidates_.back();
 }
 
 void GatewaySearch::remove_expired_candidates(TimePoint now) {
@@ -368,6 +466,9 @@ void GatewaySearch::handle_rejection(TimePoint now, CandidateIterator candidate,
           cycle->next_time = now;
         }
       }
+      if (candidate->has_answered_ping) {
+        scan_.restore_answer(candidate->attempt.get_gateway());
+      }
       candidates_.clear();
       break;
   }
@@ -388,6 +489,7 @@ std::optional<endpoint::SessionSetup> GatewaySearch::handle_acceptance(
   candidate->prober.handle_answer(now, path_id, 0, acceptance.setup.first_subflow.send_time);
   candidates_.remove_if([&](const Candidate& other) { return &other != &*candidate; });
   postpone_candidates(kNever);
+  scan_.stop();
   return acceptance.setup;
 }
 

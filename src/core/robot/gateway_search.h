@@ -4,6 +4,7 @@
 
 #include "core/robot/candidate_prober.h"
 #include "core/robot/handshake_attempt.h"
+#include "core/robot/liveness_scan.h"
 #include "core/robot/suspect_paths.h"
 
 namespace mpdgram::robot {
@@ -24,15 +25,18 @@ struct SearchGoal {
   wire::ServiceNotice services;  ///< Of `current_gateway`.
   /// In a failover: how long a gateway may take to answer before the next one is contacted too.
   Duration answer_timeout{};
-  /// In a failover: whether the probes of the first two candidates follow their Requests at once.
+  /// In a failover: whether the probes of the first candidate follow its Request at once.
   bool probes_early = false;
+  /// Whether the robot knows no distances yet, and contacts a gateway that answers a ping soonest.
+  bool pings_first = false;
 };
 
 /// Finds a gateway that accepts the robot. It contacts the members in the order of the
 /// GatewayTable, each a little after the previous one unless that has answered, and repeats the
-/// order indefinitely. A robot that must move also contacts the fallbacks, in a cycle of their own,
-/// so that no number of them delays a member. A migration offer is passed on only until one gateway
-/// has answered it. Every handshake has a new, greater epoch.
+/// order indefinitely. While they are silent, it prefers those that answer a LivenessScan. A robot
+/// that must move also contacts the fallbacks, in a cycle of their own, so that no number of them
+/// delays a member. A migration offer is passed on only until one gateway has answered it. Every
+/// handshake has a new, greater epoch.
 class GatewaySearch {
  public:
   /// The references must outlive the search, which sees later changes to `config` and `paths`.
@@ -42,6 +46,10 @@ class GatewaySearch {
 
   /// Starts at the first gateway at `start_time`, or only advances the start of an active search.
   void start(TimePoint start_time, const SearchGoal& goal);
+  /// Abandons all handshakes, but starts or continues the LivenessScan of a failover from
+  /// `gateway`, which a later `start` uses.
+  void scan_gateways(TimePoint now, PeerId gateway, Duration answer_timeout);
+  [[nodiscard]] const LivenessScan& get_scan() const { return scan_; }
   /// Abandons all handshakes, so that no epoch below a later one can become a connection.
   void stop();
   [[nodiscard]] bool is_active() const { return start_time_ != kNever; }
@@ -53,7 +61,9 @@ class GatewaySearch {
   void handle_path_change(TimePoint now);
   /// Ends the handshakes with retired gateways.
   void set_gateways(TimePoint now, std::span<const KnownGateway> gateways);
+  [[nodiscard]] GatewayTable& get_gateways() { return gateways_; }
   [[nodiscard]] const GatewayTable& get_gateways() const { return gateways_; }
+  [[nodiscard]] const PublicKey& get_robot_key() const { return key_pair_.get_public_key(); }
   /// Their Responses are ignored while one on another path may still come.
   [[nodiscard]] SuspectPaths& get_suspect_paths() { return suspect_paths_; }
 
@@ -62,6 +72,7 @@ class GatewaySearch {
   /// replaces the other handshakes, and its probes collect evidence until `stop`.
   [[nodiscard]] Result<std::optional<endpoint::SessionSetup>, DropReason> handle_packet(
       TimePoint now, const ReceivedPacket& packet, const wire::PacketView& view);
+  void handle_ping_reply(TimePoint now, const ReceivedPacket& packet, const wire::PacketView& view);
   /// Returns true if it began a round of FailoverEvidence.
   bool handle_timeout(TimePoint now);
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
@@ -79,6 +90,7 @@ class GatewaySearch {
     Duration timeout{};    ///< Without a reply.
     TimePoint round_time;  ///< Of the next Requests. kNever once the gateway has accepted them.
     bool has_reply = false;
+    bool has_answered_ping = false;
     CandidateProber prober;
     std::optional<RejectionReason> hinted_reason;
 
@@ -93,7 +105,12 @@ class GatewaySearch {
   };
   using CandidateIterator = std::list<Candidate>::iterator;
 
+  void start_failover_scan(TimePoint now, PeerId gateway, Duration answer_timeout);
+  void abandon_handshakes();
   void update_cycles();
+  /// Returns true if the migration offer may go to `gateway`.
+  [[nodiscard]] bool is_offer_target(PeerId gateway) const;
+  [[nodiscard]] Duration get_first_candidate_delay() const;
   /// Returns true if the search only makes the robot's situation better than it has to be.
   [[nodiscard]] bool is_optional() const { return goal_.cause >= SearchCause::migration_offer; }
   /// Contacts no further gateway before `time`.
@@ -101,9 +118,12 @@ class GatewaySearch {
   [[nodiscard]] bool is_eligible(TimePoint now, PeerId gateway) const;
   [[nodiscard]] std::optional<handshake::MigrationOffer> make_migration_offer() const;
   void add_member(TimePoint now);
-  /// Contacts the next eligible gateway of `cycle`, unless `max_count` of them are being contacted.
-  /// Returns null if it contacts none.
-  Candidate* add_candidate(TimePoint now, Cycle& cycle, std::ptrdiff_t max_count);
+  /// Returns the next eligible gateway of `cycle`, unless `max_count` of them are being contacted.
+  [[nodiscard]] std::optional<PeerId> select_gateway(TimePoint now, Cycle& cycle,
+                                                     std::ptrdiff_t max_count) const;
+  /// Returns the first eligible member that has answered a ping.
+  [[nodiscard]] std::optional<PeerId> find_responder(TimePoint now) const;
+  Candidate& add_candidate(TimePoint now, PeerId gateway);
   void remove_expired_candidates(TimePoint now);
   void remove_candidate(TimePoint now, CandidateIterator candidate);
   void reject_candidate(TimePoint now, CandidateIterator candidate, RejectionReason reason);
@@ -122,6 +142,8 @@ class GatewaySearch {
   RandomSource& random_;
   crypto::KeyPair key_pair_;
   GatewayTable gateways_;
+  LivenessScan scan_{get_robot_key(), gateways_, paths_, random_};
+  RateLimiter early_scans_;
   SearchGoal goal_;
   Cycle members_;
   Cycle fallbacks_;

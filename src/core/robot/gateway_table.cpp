@@ -1,10 +1,25 @@
 #include "core/robot/gateway_table.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "core/membership/rendezvous.h"
 
 namespace mpdgram::robot {
+namespace {
+
+/// It exceeds GatewayTable::kNearMargin, so that the noise of two measurements moves no robot back
+/// and forth.
+constexpr Duration kMinMoveGain = std::chrono::milliseconds{16};
+/// If a third of the gateways fail, one of this many survives for all but 1 in 10,000 robots.
+constexpr std::size_t kRepresentativeCount = 8;
+/// Further ones in other regions or tiers, for the failure of a whole region.
+constexpr std::size_t kRemoteRepresentativeCount = 3;
+/// Limits a round of pings to a few kilobytes.
+constexpr std::size_t kMaxSurveyedZoneCount = 64;
+
+}  // namespace
 
 std::vector<PeerId> rank_gateways(const PublicKey& robot_key, std::span<const Peer> gateways,
                                   std::span<const membership::Placement> placements) {
@@ -26,7 +41,9 @@ GatewayTable::GatewayTable(const PublicKey& robot_key, std::span<const Peer> mem
     : robot_key_(robot_key),
       identities_(members.begin(), members.end()),
       placements_(members.size()),
-      members_(rank_gateways(robot_key, members)) {}
+      members_(rank_gateways(robot_key, members)) {
+  update_locations();
+}
 
 void GatewayTable::set_gateways(std::span<const KnownGateway> gateways) {
   for (const KnownGateway& gateway : gateways.subspan(identities_.size())) {
@@ -44,6 +61,51 @@ void GatewayTable::set_gateways(std::span<const KnownGateway> gateways) {
       (membership_state == MembershipState::member ? members_ : fallbacks_).push_back(gateway);
     }
   }
+  update_locations();
+}
+
+void GatewayTable::set_distances(std::vector<DistanceSample> samples) {
+  samples_ = std::move(samples);
+  update_locations();
+}
+
+void GatewayTable::update_locations() {
+  locations_.assign(placements_.size(), {});
+  std::map<std::pair<std::string_view, std::string_view>, std::size_t> zones;
+  for (std::size_t index = 0; index < placements_.size(); ++index) {
+    const auto& [zone, region, weight] = placements_[index];
+    locations_[index].zone = zone.empty() && region.empty()
+                                 ? index
+                                 : zones.try_emplace({region, zone}, index).first->second;
+  }
+  std::map<std::size_t, std::vector<Duration>> zone_samples;
+  for (const auto& [gateway, distance] : samples_) {
+    zone_samples[get_location(gateway).zone].push_back(distance);
+  }
+  std::multimap<Duration, std::size_t> medians;
+  for (auto& [zone, distances] : zone_samples) {
+    std::ranges::sort(distances);
+    medians.emplace(distances[(distances.size() - 1) / 2], zone);
+  }
+  unsigned tier_count = 0;
+  Duration tier_end = Duration::min();
+  for (const auto& [distance, zone] : medians) {
+    if (distance > tier_end) {
+      tier_end = distance + kNearMargin;
+      ++tier_count;
+    }
+    locations_[zone] = {zone, distance, tier_count - 1};
+  }
+  for (Location& location : locations_) {
+    location = locations_[location.zone];
+    location.tier = location.distance ? location.tier : tier_count;
+  }
+}
+
+bool GatewayTable::is_nearer(PeerId first, PeerId second) const {
+  const auto first_distance = get_distance(first);
+  const auto second_distance = get_distance(second);
+  return first_distance && second_distance && *first_distance + kMinMoveGain < *second_distance;
 }
 
 const Peer* GatewayTable::find_identity(PeerId gateway) const {
@@ -57,7 +119,65 @@ std::vector<PeerId> GatewayTable::list_members(std::optional<PeerId> current_gat
     std::ranges::rotate(members, std::next(current));
     members.pop_back();
   }
+  std::ranges::stable_sort(members, {}, [&](PeerId gateway) { return get_tier(gateway); });
   return members;
+}
+
+std::vector<PeerId> GatewayTable::list_candidates(std::optional<PeerId> current_gateway) const {
+  std::vector<PeerId> candidates = list_members(current_gateway);
+  std::vector<unsigned> zone_counts(locations_.size());
+  std::vector<unsigned> turns(locations_.size());
+  if (current_gateway) {
+    zone_counts[get_location(*current_gateway).zone] = 1;
+  }
+  for (const PeerId gateway : candidates) {
+    turns[static_cast<std::size_t>(gateway)] = zone_counts[get_location(gateway).zone]++;
+  }
+  std::ranges::stable_sort(candidates, {}, [&](PeerId gateway) {
+    return std::pair{get_tier(gateway), turns[static_cast<std::size_t>(gateway)]};
+  });
+  std::optional<PeerId> previous = current_gateway;
+  for (auto next = candidates.begin(); next != candidates.end(); previous = *next++) {
+    const auto other = std::find_if(next, candidates.end(), [&](PeerId gateway) {
+      return !previous || !is_same_zone(gateway, *previous);
+    });
+    if (other == candidates.end() || (has_distances() && !get_distance(*other))) {
+      break;
+    }
+    std::rotate(next, other, std::next(other));
+  }
+  return candidates;
+}
+
+std::vector<std::vector<PeerId>> GatewayTable::list_surveyed_zones() const {
+  std::vector<std::vector<PeerId>> zones;
+  for (const PeerId gateway : members_) {
+    const auto zone = std::ranges::find_if(
+        zones, [&](const auto& members) { return is_same_zone(members.front(), gateway); });
+    if (zone != zones.end()) {
+      zone->push_back(gateway);
+    } else if (zones.size() < kMaxSurveyedZoneCount) {
+      zones.push_back({gateway});
+    }
+  }
+  return zones;
+}
+
+std::vector<PeerId> GatewayTable::list_representatives(PeerId current_gateway) const {
+  std::vector<PeerId> representatives;
+  std::set<std::size_t> zones;
+  std::size_t remote_count = 0;
+  for (const PeerId gateway : list_candidates(current_gateway)) {
+    const bool is_remote = get_tier(gateway) != get_tier(current_gateway) ||
+                           get_placement(gateway).region != get_placement(current_gateway).region;
+    if ((representatives.size() < kRepresentativeCount ||
+         (is_remote && remote_count < kRemoteRepresentativeCount)) &&
+        zones.insert(get_location(gateway).zone).second) {
+      representatives.push_back(gateway);
+      remote_count += is_remote ? 1 : 0;
+    }
+  }
+  return representatives;
 }
 
 std::vector<PeerId> GatewayTable::list_fallbacks(std::optional<PeerId> current_gateway) const {

@@ -10,6 +10,9 @@ constexpr Duration kMinDwellTime = 3s;
 /// A robot that has just been reset leaves it to the others to restore the balance.
 constexpr Duration kFailoverDwellTime = 15s;
 constexpr Duration kMigrationOfferLifetime = 3s;
+/// A shared queue is briefly empty after the first reductions, although the overload lasts.
+constexpr Duration kCongestionMemory = 2s;
+constexpr Duration kCongestionCheckInterval = 50ms;
 /// The limits of the backoff between migration offers for a fault, which all gateways may have.
 constexpr Duration kMinFaultOfferInterval = 200ms;
 constexpr Duration kMaxFaultOfferInterval = 1500ms;
@@ -42,7 +45,8 @@ void MovePolicy::handle_move_request(TimePoint now, const wire::MoveRequest& req
   const Duration dwell_time = is_second_move ? kFailoverDwellTime : kMinDwellTime;
   if (request.cause == wire::MoveCause::drain) {
     is_draining_ = true;
-  } else if (now - connect_time_ >= dwell_time && !migration_offer_) {
+  } else if ((now - connect_time_ >= dwell_time || request.cause == wire::MoveCause::distance) &&
+             !migration_offer_) {
     migration_offer_ = request;
     migration_offer_expiry_time_ = now + kMigrationOfferLifetime;
   }
@@ -78,10 +82,16 @@ SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& ses
   const auto [is_busy, has_permanent_standby] = circumstances;
   silence_.observe_session(now, session,
                            has_permanent_standby ? kProbeSensitivity : kHandshakeSensitivity);
+  if (migration_offer_ || now >= congestion_check_time_) {
+    congestion_check_time_ = now + kCongestionCheckInterval;
+    if (session.get_connection().get_transfer().is_congested(now)) {
+      congestion_end_time_ = now + kCongestionMemory;
+    }
+  }
   // During congestion, a new connection would take the queue for its path's base delay.
   if (silence_.is_silent() || is_draining_ || is_busy || now >= migration_offer_expiry_time_ ||
       (migration_offer_ && migration_offer_->cause != wire::MoveCause::fault &&
-       (session.is_driven() || session.get_connection().get_transfer().is_congested(now)))) {
+       ((session.is_driven() && !is_moving_nearer()) || now < congestion_end_time_))) {
     migration_offer_.reset();
   }
   if (silence_.is_silent()) {

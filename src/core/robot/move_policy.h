@@ -39,6 +39,9 @@ class MovePolicy {
   /// and on paths whose two round trips outlast the tolerance for a stall.
   [[nodiscard]] bool admit_early_probes(TimePoint now, const endpoint::Session& session);
   [[nodiscard]] bool is_draining() const { return is_draining_; }
+  [[nodiscard]] bool is_moving_nearer() const {
+    return migration_offer_ && migration_offer_->cause == wire::MoveCause::distance;
+  }
   [[nodiscard]] const std::optional<wire::MoveRequest>& get_migration_offer() const {
     return migration_offer_;
   }
@@ -61,6 +64,8 @@ class MovePolicy {
   /// A request to move that the robot need not follow.
   std::optional<wire::MoveRequest> migration_offer_;
   TimePoint migration_offer_expiry_time_;
+  TimePoint congestion_check_time_ = kDistantPast;
+  TimePoint congestion_end_time_ = kDistantPast;
   wire::ServiceSet failing_services_ = 0;
   TimePoint fault_offer_time_ = kNever;
   TimePoint fault_time_;  ///< When `failing_services_` last gained a member.

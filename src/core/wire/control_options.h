@@ -72,10 +72,10 @@ struct Setting {
 };
 
 /// A robot must follow a `drain`. The other causes are migration offers. The robot makes an
-/// offer with the cause `fault` by itself, after a ServiceNotice.
-enum class MoveCause : std::uint8_t { drain, imbalance, overload, fault };
+/// offer by itself with the cause `fault`, after a ServiceNotice, and with the cause `distance`.
+enum class MoveCause : std::uint8_t { drain, imbalance, overload, fault, distance };
 constexpr EnumRange<MoveCause> get_enum_range(MoveCause /*value*/) {
-  return {.last = MoveCause::fault};
+  return {.last = MoveCause::distance};
 }
 
 /// The gateway asks the robot to connect to another one.
@@ -83,7 +83,7 @@ struct MoveRequest {
   MoveCause cause = MoveCause::drain;
   std::uint32_t robot_count = 0;  ///< How many robots the gateway has.
 
-  [[nodiscard]] bool is_valid() const { return cause != MoveCause::fault; }
+  [[nodiscard]] bool is_valid() const { return cause < MoveCause::fault; }
   using Fields = FieldList<Field<1, &MoveRequest::cause>, Field<2, &MoveRequest::robot_count>>;
   friend bool operator==(const MoveRequest&, const MoveRequest&) = default;
 };

@@ -1,0 +1,66 @@
+#include "core/robot/gateway_pinger.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/handshake/handshake_packets.h"
+
+namespace mpdgram::robot {
+
+GatewayPinger::GatewayPinger(const PublicKey& robot_key, const LocalPaths& paths,
+                             RandomSource& random)
+    : steering_byte_(handshake::derive_steering_byte(robot_key)), paths_(paths), random_(random) {}
+
+void GatewayPinger::queue_pings(std::span<const PeerId> gateways, unsigned round,
+                                std::optional<PathId> path_id) {
+  if (pings_.empty() && !gateways.empty()) {
+    id_ = handshake::draw_connection_id(steering_byte_, random_);
+  }
+  for (const PeerId gateway : gateways) {
+    for (const auto& [id, path] : paths_) {
+      if (id != path_id.value_or(id)) {
+        continue;
+      }
+      for (const SocketAddress& address : get_gateway_addresses(path, gateway)) {
+        pings_.push_back({gateway, round, {.path = id, .remote = address}});
+      }
+    }
+  }
+}
+
+void GatewayPinger::clear() {
+  pings_ = std::vector<Ping>{};
+  sent_count_ = 0;
+}
+
+std::optional<GatewayPinger::Answer> GatewayPinger::handle_packet(const ReceivedPacket& packet,
+                                                                  const wire::PacketView& view) {
+  const auto queue_delay = handshake::decode_ping_reply(view);
+  if (!queue_delay || view.header.connection_id != id_ ||
+      view.header.acknowledgement_number >= sent_count_) {
+    return std::nullopt;
+  }
+  Ping& ping = pings_[view.header.acknowledgement_number];
+  if (ping.send_time == kNever || ping.route.path != packet.route.path) {
+    return std::nullopt;
+  }
+  return Answer{ping.gateway, ping.round,
+                packet.arrival_time - std::exchange(ping.send_time, kNever) - *queue_delay};
+}
+
+std::optional<Transmit> GatewayPinger::poll_transmit(TimePoint now, std::span<std::byte> buffer) {
+  while (sent_count_ < pings_.size()) {
+    const std::size_t number = sent_count_++;
+    Ping& ping = pings_[number];
+    if (const auto path = paths_.find(ping.route.path);
+        path != paths_.end() && path->second.link_state == LinkState::up) {
+      ping.send_time = now;
+      const auto packet = handshake::encode_ping(id_, number);
+      std::ranges::copy(packet, buffer.begin());
+      return Transmit{ping.route, packet.size()};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace mpdgram::robot
