@@ -116,7 +116,7 @@ class SegmentReader:
     def _read_connection(self, stream: io.BytesIO) -> LoggedConnection:
         connection_id, epoch = read_integer(stream), read_integer(stream)
         key_prefix = int.from_bytes(stream.read(2 * KEY_SIZE)[:KEY_PREFIX_SIZE], "big")
-        peer = stream.read(read_integer(stream)).decode()
+        peer = stream.read(read_integer(stream)).decode().rpartition("/")[2]  # Without the role.
         _, _, is_gateway, *_ = SEGMENT_HEADER.unpack_from(self._content)
         robot = peer if is_gateway else self._node
         self.robots_by_key_prefix[key_prefix] = robot

@@ -103,7 +103,8 @@ def check_reconcile(history: History) -> Iterator[str]:
         if (expected == "indeterminate" and position in history.relayed_positions
                 and resolution in ("delivered", "forwarded", "not_delivered")):
             expected = resolution  # check_reconciled_relayed_datagrams verifies it.
-        if stream.robot in NODES and resolution != expected:
+        # An operator's rows have its commands instead of the datagrams of its connections.
+        if stream.robot in NODES and not is_operator(stream.robot) and resolution != expected:
             yield f"{position} is resolved as {resolution}, expected {expected}"
         if resolution == "not_delivered" and position in history.deliveries_by_position:
             yield f"{position} was delivered, and is resolved as not_delivered"
