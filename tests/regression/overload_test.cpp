@@ -22,6 +22,36 @@ TEST(DrivenOverloadTest, YieldsToCrossTrafficThatDoesNot) {
   EXPECT_GE(compute_mean({kMixedTraffic, kScenario}, 10, get_sent_on_time_ratio), 0.98);
 }
 
+TEST(DrivenOverloadTest, RobotThatIsTakenOverUnderRateLimitGetsItsVideo) {
+  // The cell carries the cameras, and half of the other video.
+  EXPECT_GE(compute_mean_on_time_ratio({R"(
+    duration_s = 11
+    warmup_s = 7
+    robots = 8
+    traffic = [{priority = "low", rate_pps = 180, burst = 6},
+               {name = "cameras", rate_pps = 600, burst = 6, robots = [0, 2], start_s = 6}]
+    bottleneck = [{name = "cell", rate_mbps = 40, queue_ms = 120}]
+    path = [{name = "a", delay_ms = [15, 25], jitter_ms = 3, rate_mbps = 25, via = ["cell"]}]
+    event = [{at_s = 2, until_s = 6, bottleneck = "cell", rate_mbps = 11},
+             {at_s = 6, bottleneck = "cell", rate_mbps = 23},
+             {at_s = 6, robots = [0, 2], action = "set_weight", value = 64}])"},
+                                       4, "cameras"),
+            0.995);
+}
+
+TEST(DrivenOverloadTest, ControlIsOnTimeWhileOnlyDrivenRobotsOverloadCell) {
+  EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 20
+    warmup_s = 5
+    robots = 4
+    group = [{driven = true}]
+    bottleneck = [{name = "cell", rate_mbps = 20, queue_ms = 200}]
+    path = [{name = "a", delay_ms = [20, 30], jitter_ms = 3, rate_mbps = 10, via = ["cell"]}]
+    event = [{at_s = 3, bottleneck = "cell", rate_mbps = 5}])"},
+                                       6, "control"),
+            0.995);
+}
+
 TEST(DrivenOverloadTest, EvenTrafficDoesNotOverfillItsOwnLink) {
   // The link carries 72% of the traffic.
   EXPECT_GE(compute_mean_on_time_ratio({R"(

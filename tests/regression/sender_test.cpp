@@ -304,21 +304,13 @@ TEST(DrivenRobotTest, DefaultLeaseKeepsVideoOnOverloadedBackhaul) {
     bottleneck = [{name = "backhaul", rate_mbps = 60, queue_ms = 100}]
     path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 20, via = ["backhaul"]}]
     event = [{at_s = 2, bottleneck = "backhaul", rate_mbps = 24}])";
-  constexpr int kSeedCount = 25;
-  int on_time_count = 0;
-  double ratio_sum = 0;
-  for (int seed = 211; seed < 211 + kSeedCount; ++seed) {
+  for (int seed = 211; seed < 236; ++seed) {
+    SCOPED_TRACE(seed);
     const Report report = simulate_parts({kScenario}, seed);
-    on_time_count += report.get_on_time_ratio("driven") >= 0.98 ? 1 : 0;
-    ratio_sum += report.get_on_time_ratio("driven");
+    EXPECT_GE(report.get_on_time_ratio("driven"), 0.98);
     // The other two thirds can carry 47% of the other robots' video.
     EXPECT_GE(report.get_on_time_ratio("other"), 0.7 * 0.47);
   }
-  EXPECT_GT(on_time_count, kSeedCount / 2);
-  EXPECT_GE(ratio_sum / kSeedCount, 0.97);
-  expect_known_issue("Shares of an overloaded hop are sometimes uneven",
-                     on_time_count == kSeedCount,
-                     fmt::format("{} of {} seeds have 98%", on_time_count, kSeedCount));
 }
 
 TEST(DrivenRobotTest, ControlHasMedianLatencyOfFastestPath) {
