@@ -1,5 +1,6 @@
 pkg_check_modules(gstreamer REQUIRED IMPORTED_TARGET GLOBAL
-                  gstreamer-base-1.0 gstreamer-codecparsers-1.0 gstreamer-video-1.0>=1.20)
+                  gstreamer-base-1.0 gstreamer-codecparsers-1.0 gstreamer-video-1.0>=1.20
+                  libavcodec libavutil)
 
 # Everything but the plugin's entry point, so that tests can link it.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)

@@ -99,6 +99,31 @@ void EncoderControl::apply_default_setting(const char* name, const GValue* value
   g_value_unset(&current_value);
 }
 
+void EncoderControl::limit_slice_size(std::size_t max_size) const {
+  if (traits_.slice_size_option == nullptr || has_started()) {
+    return;
+  }
+  constexpr const char* kSuffixKey = "mpdgram-slice-option";
+  GObject* const encoder = G_OBJECT(encoder_.get());
+  gchar* text = nullptr;
+  g_object_get(encoder, "option-string", &text, nullptr);
+  const Owned<gchar> original_options{text};
+  std::string options = text != nullptr ? text : "";
+  const auto* const previous_suffix =
+      static_cast<const gchar*>(g_object_get_data(encoder, kSuffixKey));
+  if (previous_suffix != nullptr && options.ends_with(previous_suffix)) {
+    options.resize(options.size() - std::string_view{previous_suffix}.size());
+  }
+  gchar* const suffix =
+      max_size == 0 || options.find(traits_.slice_size_option) != std::string::npos
+          ? nullptr
+          : g_strdup_printf("%s%s=%zu", options.empty() ? "" : ":", traits_.slice_size_option,
+                            max_size);
+  options += suffix != nullptr ? suffix : "";
+  g_object_set_data_full(encoder, kSuffixKey, suffix, g_free);
+  g_object_set(encoder, "option-string", options.c_str(), nullptr);
+}
+
 bool EncoderControl::disable_intra_refresh() const {
   gboolean is_enabled = FALSE;
   if (traits_.intra_refresh_property != nullptr && !has_started()) {

@@ -20,8 +20,10 @@ class EncoderControl {
   [[nodiscard]] const char* get_name() const { return GST_OBJECT_NAME(encoder_.get()); }
   [[nodiscard]] GstPad* get_input_pad() const { return GST_VIDEO_ENCODER_SINK_PAD(encoder_.get()); }
 
-  /// These two have no effect once the encoder has started. `max_bitrate` may be 0 if unknown.
+  /// These three have no effect once the encoder has started. `max_bitrate` may be 0 if unknown.
   void apply_default_settings(std::uint64_t max_bitrate) const;
+  /// Keeps a limit that the application has set. 0 removes the limit of an earlier call.
+  void limit_slice_size(std::size_t max_size) const;
   /// Returns whether intra refresh was on.
   [[nodiscard]] bool disable_intra_refresh() const;
 

@@ -28,6 +28,8 @@ struct EncoderTraits {
   /// A `guint` property. While it is 0, a change of the bit rate changes the stream's level, which
   /// stops a recording. The encoder fails to start if it is below the bit rate.
   const char* max_bitrate_property = nullptr;
+  /// The name in `option-string` of the limit of a slice's bytes.
+  const char* slice_size_option = nullptr;
 };
 
 inline constexpr std::string_view kVpxSettings =
@@ -40,7 +42,8 @@ inline constexpr auto kEncoderTable = std::to_array<EncoderTraits>({
      .bitrate_property = "bitrate",
      .bits_per_unit = 1000,
      .default_settings = "settings, vbv-buf-capacity=100",
-     .intra_refresh_property = "intra-refresh"},
+     .intra_refresh_property = "intra-refresh",
+     .slice_size_option = "slice-max-size"},
     {.factory_pattern = "x265enc",
      .bitrate_property = "bitrate",
      .bits_per_unit = 1000,

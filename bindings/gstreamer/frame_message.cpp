@@ -14,6 +14,9 @@ constexpr std::uint32_t kMagicNumber = 0x4D5056;
 constexpr std::size_t kHeaderSize = 16;
 /// From the zero byte that ends the caps to the preamble.
 constexpr std::size_t kAttributesSize = 24;
+/// The types of a part of a keyframe and of a delta frame are this much above theirs.
+constexpr std::uint8_t kPartTypeOffset = 5;
+constexpr std::size_t kPartPositionSize = 12;
 constexpr std::uint8_t kNonReferenceFlag = 1;
 constexpr std::uint8_t kSeparateHeaderFlag = 2;
 constexpr std::int64_t kNoTimestamp = std::numeric_limits<std::int64_t>::min();
@@ -60,6 +63,18 @@ std::optional<Duration> take_timestamp(Payload& bytes) {
                                                            : std::nullopt;
 }
 
+/// Returns false if the position is malformed.
+bool take_part_position(Payload& bytes, PartPosition& part) {
+  if (bytes.size() < kPartPositionSize) {
+    return false;
+  }
+  part.index = take_integer(bytes, 2);
+  part.count = take_integer(bytes, 2);
+  part.macroblock_end = take_integer(bytes, 4);
+  part.format_checksum = take_integer(bytes, 4);
+  return part.index < part.count && part.count <= kMaxBatchSize;
+}
+
 /// `bytes` has at least kAttributesSize bytes.
 void read_attributes(Payload bytes, FrameMessage& message) {
   bytes = bytes.subspan(1);
@@ -81,11 +96,18 @@ std::vector<std::byte> encode_frame_message(const FrameMessage& message) {
   const std::size_t metadata_size =
       message.caps.size() + (is_frame ? kAttributesSize + message.preamble.size() : 0);
   std::vector<std::byte> bytes;
-  bytes.reserve(kHeaderSize + metadata_size + message.frame.size());
+  bytes.reserve(kHeaderSize + kPartPositionSize + metadata_size + message.frame.size());
   append_integer(bytes, kMagicNumber, 3);
-  append_integer(bytes, static_cast<std::uint8_t>(message.type), 1);
+  append_integer(bytes,
+                 static_cast<std::uint8_t>(message.type) + (message.part ? kPartTypeOffset : 0), 1);
   append_integer(bytes, metadata_size, 4);
   append_integer(bytes, message.frame_number, 8);
+  if (message.part) {
+    append_integer(bytes, message.part->index, 2);
+    append_integer(bytes, message.part->count, 2);
+    append_integer(bytes, message.part->macroblock_end, 4);
+    append_integer(bytes, message.part->format_checksum, 4);
+  }
   append_bytes(bytes, std::as_bytes(std::span{message.caps}));
   if (is_frame) {
     append_attributes(bytes, message);
@@ -98,9 +120,15 @@ std::optional<FrameMessage> decode_frame_message(Payload bytes) {
   if (bytes.size() < kHeaderSize || take_integer(bytes, 3) != kMagicNumber) {
     return std::nullopt;
   }
-  FrameMessage message{.type = static_cast<MessageType>(take_integer(bytes, 1))};
+  const std::uint64_t type = take_integer(bytes, 1);
+  const bool is_part = type > kPartTypeOffset;
+  FrameMessage message{.type = static_cast<MessageType>(type - (is_part ? kPartTypeOffset : 0))};
   const std::size_t metadata_size = take_integer(bytes, 4);
   message.frame_number = take_integer(bytes, 8);
+  if (is_part && (message.type > MessageType::delta_frame ||
+                  !take_part_position(bytes, message.part.emplace()))) {
+    return std::nullopt;
+  }
   if (message.type < MessageType::keyframe || message.type > MessageType::keyframe_header ||
       metadata_size > bytes.size()) {
     return std::nullopt;

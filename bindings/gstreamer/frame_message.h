@@ -19,6 +19,18 @@ enum class MessageType : std::uint8_t {
   keyframe_header = 5,  ///< The caps and the preamble of a keyframe that has no room for them.
 };
 
+inline constexpr std::uint32_t kEndOfPicture = UINT32_MAX;
+
+/// Which part of its frame a message has.
+struct PartPosition {
+  std::uint16_t index = 0;
+  std::uint16_t count = 0;
+  /// The index of the macroblock after the part's last slice, or kEndOfPicture.
+  std::uint32_t macroblock_end = 0;
+  /// In a keyframe: it changes with the caps and the parameter sets.
+  std::uint32_t format_checksum = 0;
+};
+
 struct FrameMessage {
   MessageType type = MessageType::keyframe;
   /// Consecutive unless a frame is missing. In a keyframe request, a frame that could not be
@@ -39,6 +51,7 @@ struct FrameMessage {
   /// What must precede this keyframe at a decoder that has not had the previous frames.
   Payload preamble;
   Payload frame;
+  std::optional<PartPosition> part;  ///< Only in a keyframe or a delta frame.
 };
 
 [[nodiscard]] std::vector<std::byte> encode_frame_message(const FrameMessage& message);

@@ -12,6 +12,7 @@
 #include <string_view>
 #include <utility>
 
+#include "bindings/gstreamer/h264_stream.h"
 #include "bindings/gstreamer/owned_pointer.h"
 
 namespace mpdgram::gstreamer {
@@ -22,8 +23,6 @@ using Bytes = std::vector<std::byte>;
 template <typename Parser>
 using ParserPointer = std::unique_ptr<Parser, void (*)(Parser*)>;
 
-const guint8* get_data(Payload bytes) { return reinterpret_cast<const guint8*>(bytes.data()); }
-
 /// What H.264 and H.265 have in common: a frame is a sequence of NAL units, and a keyframe needs
 /// parameter sets, which many encoders write only once.
 class NalUnitParser : public FrameParser {
@@ -33,7 +32,11 @@ class NalUnitParser : public FrameParser {
     bool has_sequence_header = false;
     bool has_parameter_set = false;
     bool has_slice = false;
+    const std::size_t frame_size = frame.size();
     while (const auto unit = parse_unit(frame)) {
+      if (unit->first_macroblock) {
+        result.layout.slices.push_back({frame_size - frame.size(), *unit->first_macroblock});
+      }
       if (unit->role == Role::sequence_header && !std::exchange(has_sequence_header, true)) {
         parameter_sets_.clear();
       }
@@ -47,6 +50,7 @@ class NalUnitParser : public FrameParser {
       }
       frame = frame.subspan(unit->size);
     }
+    result.layout.format_checksum = result.is_keyframe ? hash_parameter_sets() : 0;
     result.is_reference |= has_parameter_set;  // Later frames may use it.
     if (result.is_keyframe && !has_sequence_header) {
       result.lacks_parameter_sets = parameter_sets_.empty() && length_size_ == 0;
@@ -69,7 +73,8 @@ class NalUnitParser : public FrameParser {
   };
   struct Unit {
     Role role = Role::other;
-    std::size_t size = 0;  ///< Including the start code or the length.
+    std::size_t size = 0;                           ///< Including the start code or the length.
+    std::optional<std::uint32_t> first_macroblock;  ///< Of an H.264 slice.
   };
 
   /// `length_offset` is the index of the byte in `codec_data` that has the size of a unit's length.
@@ -100,6 +105,14 @@ class NalUnitParser : public FrameParser {
     }
   }
 
+  [[nodiscard]] std::uint32_t hash_parameter_sets() const {
+    std::string text;
+    for (const Bytes& unit : parameter_sets_) {
+      text.append(reinterpret_cast<const char*>(unit.data()), unit.size());
+    }
+    return static_cast<std::uint32_t>(std::hash<std::string>{}(text));
+  }
+
   /// After this H.265 unit, a decoder drops its references, and skips the leading pictures of the
   /// next CRA picture that depend on them.
   [[nodiscard]] Bytes make_end_of_sequence() const {
@@ -126,11 +139,14 @@ class H264Parser final : public NalUnitParser {
             ? gst_h264_parser_identify_nalu(parser_.get(), get_data(bytes), 0, bytes.size(), &unit)
             : gst_h264_parser_identify_nalu_avc(parser_.get(), get_data(bytes), 0, bytes.size(),
                                                 get_length_size(), &unit);
-    if (result == GST_H264_PARSER_OK) {
-      return Unit{get_role(unit), unit.offset + unit.size};
-    }
     const bool is_last = result == GST_H264_PARSER_NO_NAL_END && get_length_size() == 0;
-    return is_last ? std::optional{Unit{get_role(unit), bytes.size()}} : std::nullopt;
+    if (result != GST_H264_PARSER_OK && !is_last) {
+      return std::nullopt;
+    }
+    const Role role = get_role(unit);
+    return Unit{
+        role, is_last ? bytes.size() : unit.offset + unit.size,
+        role >= Role::key_slice ? read_first_macroblock(bytes.subspan(unit.offset)) : std::nullopt};
   }
 
   // A recovery point SEI does not make a keyframe: the pictures after it become exact only later,

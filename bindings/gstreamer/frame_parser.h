@@ -10,6 +10,17 @@
 
 namespace mpdgram::gstreamer {
 
+/// Where an H.264 frame can be split.
+struct SliceLayout {
+  struct Slice {
+    std::size_t offset = 0;
+    std::uint32_t first_macroblock = 0;
+  };
+  std::vector<Slice> slices;
+  /// For a keyframe, a hash of the stream's current parameter sets.
+  std::uint32_t format_checksum = 0;
+};
+
 struct FrameDependencies {
   /// Whether decoding can start at this frame, with every output picture exact.
   bool is_keyframe = false;
@@ -19,6 +30,7 @@ struct FrameDependencies {
   std::vector<std::byte> preamble;
   /// Whether it is a keyframe whose parameter sets were dropped upstream, and so is undecodable.
   bool lacks_parameter_sets = false;
+  SliceLayout layout;  ///< Empty unless the codec is H.264.
 };
 
 /// Finds the dependencies of the frames of one stream in their bitstream. Buffer flags do not

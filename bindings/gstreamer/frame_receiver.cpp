@@ -12,7 +12,7 @@ constexpr Duration kMinRequestInterval = std::chrono::milliseconds{50};
 
 }  // namespace
 
-FrameReceiver::FrameReceiver(Client& client, ChannelSettings settings)
+FrameReceiver::FrameReceiver(Client& client, ReceiverSettings settings)
     : client_(client), settings_(std::move(settings)) {
   cause_times_.fill(TimePoint::min());
 }
@@ -22,20 +22,13 @@ std::optional<ReceivedFrame> FrameReceiver::receive_frame() {
   if (lacks_robot_name(client_, settings_)) {
     return std::nullopt;
   }
-  while (const auto datagram = client_.receive()) {
-    const auto message = decode_frame_message(datagram->payload);
-    if (!message) {
-      record_cause(StallCause::unrecognized_datagrams);
-    } else if (message->type == MessageType::stall_report) {
-      if (message->frame_number < kStallCauseCount) {
-        record_cause(static_cast<StallCause>(message->frame_number));
-      }
-    } else if (message->type == MessageType::keyframe_header) {
-      keyframe_header_.assign(datagram->payload.begin(), datagram->payload.end());
-    } else if (message->type != MessageType::keyframe_request) {
-      if (auto frame = handle_frame(*message, *datagram)) {
-        return frame;
-      }
+  while (true) {
+    const auto datagram = assembler_.has_last_part() ? std::nullopt : client_.receive();
+    if (!datagram && client_.get_time() < get_next_timeout()) {
+      break;
+    }
+    if (auto frame = datagram ? handle_datagram(*datagram) : finish_assembly()) {
+      return frame;
     }
   }
   // A Gap may be in another channel, whereas the frame numbers show exactly what is missing.
@@ -54,8 +47,68 @@ void FrameReceiver::reset_stream() {
   caps_.clear();
 }
 
-std::optional<ReceivedFrame> FrameReceiver::handle_frame(FrameMessage message,
-                                                         const Datagram& datagram) {
+std::optional<ReceivedFrame> FrameReceiver::handle_datagram(const Datagram& datagram) {
+  const auto message = decode_frame_message(datagram.payload);
+  std::optional<ReceivedFrame> frame;
+  if (!message) {
+    record_cause(StallCause::unrecognized_datagrams);
+  } else if (message->part) {
+    const TimePoint now = client_.get_time();  // Finishing a frame takes time.
+    if (!assembler_.is_empty() && assembler_.get_frame_number() != message->frame_number) {
+      frame = finish_assembly();
+    }
+    assembler_.add_part(now, *message, datagram);
+  } else if (message->type == MessageType::stall_report) {
+    if (message->frame_number < kStallCauseCount) {
+      record_cause(static_cast<StallCause>(message->frame_number));
+    }
+  } else if (message->type == MessageType::keyframe_header) {
+    keyframe_header_.assign(datagram.payload.begin(), datagram.payload.end());
+  } else if (message->type != MessageType::keyframe_request) {
+    assembler_.discard_frame();
+    frame = handle_frame(
+        {*message, datagram.age_bound, datagram.age_bound + datagram.remaining_lifetime});
+  }
+  return frame;
+}
+
+std::optional<ReceivedFrame> FrameReceiver::finish_assembly() {
+  const std::uint64_t frame_number = assembler_.get_frame_number();
+  const auto frame = assembler_.finish_frame(settings_.conceals);
+  const Duration remaining_lifetime =
+      frame ? frame->deadline - client_.get_time() : Duration::min();
+  if (remaining_lifetime < Duration::zero()) {
+    // The next frame shows whether this one was a reference, and then requests a keyframe.
+    GST_LOG("channel %d: frame %" G_GUINT64_FORMAT " is %s", settings_.channel, frame_number,
+            frame ? "late" : "incomplete");
+    record_cause(StallCause::datagrams_lost);
+    return std::nullopt;
+  }
+  return handle_frame(
+      {.message = frame->message,
+       .age_bound = std::max(frame->lifetime - remaining_lifetime, Duration::zero()),
+       .lifetime = frame->lifetime,
+       .is_concealed = frame->is_concealed});
+}
+
+bool FrameReceiver::track_concealment(ReceivedFrame& frame) {
+  const TimePoint now = client_.get_time();
+  if (frame.message.type == MessageType::keyframe) {
+    concealment_start_.reset();
+  }
+  if (frame.is_concealed && frame.message.is_reference && !concealment_start_) {
+    concealment_start_ = now;
+  }
+  if (!concealment_start_) {
+    return true;
+  }
+  frame.is_concealed = true;
+  request_keyframe(frame.message.frame_number, frame.lifetime);
+  return now - *concealment_start_ <= kMaxConcealedDuration;
+}
+
+std::optional<ReceivedFrame> FrameReceiver::handle_frame(ReceivedFrame frame) {
+  FrameMessage& message = frame.message;
   bool lacks_header = false;
   if (message.has_separate_header) {
     const FrameMessage header = decode_frame_message(keyframe_header_).value_or(FrameMessage{});
@@ -63,13 +116,11 @@ std::optional<ReceivedFrame> FrameReceiver::handle_frame(FrameMessage message,
     message.caps = header.caps;
     message.preamble = header.preamble;
   }
-  ReceivedFrame frame{
-      .message = message,
-      .age_bound = datagram.age_bound,
-      .lifetime = datagram.age_bound + datagram.remaining_lifetime,
-      .is_discontinuous = message.frame_number - message.reference_distance != reference_number_};
+  frame.is_discontinuous = message.frame_number - message.reference_distance != reference_number_;
+  // A concealed frame may have lacked a parameter set.
+  message.preamble = frame.is_discontinuous || concealment_start_ ? message.preamble : Payload{};
   const bool is_keyframe = message.type == MessageType::keyframe;
-  if (lacks_header || (frame.is_discontinuous && !is_keyframe)) {
+  if (lacks_header || (frame.is_discontinuous && !is_keyframe) || !track_concealment(frame)) {
     reference_number_.reset();
     record_cause(StallCause::undecodable_frames);
     request_keyframe(message.frame_number, frame.lifetime);

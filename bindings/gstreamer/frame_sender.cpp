@@ -1,6 +1,9 @@
 #include "bindings/gstreamer/frame_sender.h"
 
+#include <numeric>
 #include <utility>
+
+#include "bindings/gstreamer/frame_parts.h"
 
 namespace mpdgram::gstreamer {
 namespace {
@@ -17,6 +20,9 @@ constexpr std::size_t kMaxSentFrameCount = 512;
 constexpr std::size_t kMaxFrameSize = std::size_t{256} * 1024;
 constexpr Duration kStallReportInterval = 500ms;
 
+/// A viewer conceals the loss of up to this many of a frame's `message_count` messages.
+std::size_t get_tolerable_loss(std::size_t message_count) { return message_count / 4; }
+
 }  // namespace
 
 FrameSender::FrameSender(Client& client, const SenderSettings& settings,
@@ -26,7 +32,7 @@ FrameSender::FrameSender(Client& client, const SenderSettings& settings,
       keyframes_(settings_.min_keyframe_interval),
       next_frame_number_(first_frame_number) {}
 
-void FrameSender::send_frame(FrameMessage message, Duration age) {
+void FrameSender::send_frame(FrameMessage message, Duration age, const SliceLayout& layout) {
   read_feedback();  // This frame may answer it.
   const TimePoint now = client_.get_time();
   const bool is_keyframe = message.type == MessageType::keyframe;
@@ -46,19 +52,26 @@ void FrameSender::send_frame(FrameMessage message, Duration age) {
     keyframes_.require_keyframe();
     return;
   }
-  std::vector<std::byte> bytes = encode_frame_message(message);
-  if (is_keyframe && bytes.size() > kMaxFrameSize && message.frame.size() <= kMaxFrameSize) {
+  std::vector<std::vector<std::byte>> messages;
+  if (settings_.sends_slices && !layout.slices.empty()) {
+    std::ranges::transform(split_frame(message, layout), std::back_inserter(messages),
+                           encode_frame_message);
+  } else {
+    messages.push_back(encode_frame_message(message));
+  }
+  if (is_keyframe && messages.front().size() > kMaxFrameSize &&
+      message.frame.size() <= kMaxFrameSize) {
     queue_.push_back({{message.frame_number},
                       now - age,
-                      encode_frame_message({.type = MessageType::keyframe_header,
-                                            .frame_number = message.frame_number,
-                                            .caps = std::exchange(message.caps, {}),
-                                            .preamble = std::exchange(message.preamble, {})})});
+                      {encode_frame_message({.type = MessageType::keyframe_header,
+                                             .frame_number = message.frame_number,
+                                             .caps = std::exchange(message.caps, {}),
+                                             .preamble = std::exchange(message.preamble, {})})}});
     message.has_separate_header = true;
-    bytes = encode_frame_message(message);
+    messages = {encode_frame_message(message)};
   }
   queue_.push_back(
-      {{message.frame_number, is_keyframe, message.is_reference}, now - age, std::move(bytes)});
+      {{message.frame_number, is_keyframe, message.is_reference}, now - age, std::move(messages)});
   send_queued_frames();
 }
 
@@ -71,9 +84,11 @@ void FrameSender::send_queued_frames() {
   while (!queue_.empty()) {
     const QueuedFrame& frame = queue_.front();
     const FrameIdentity identity = frame.identity;
-    const std::size_t size = frame.bytes.size();
-    const SendResult result = send_message(
-        frame.bytes, {.lifetime = settings_.lifetime, .capture_time = frame.start_time});
+    const std::vector<Payload> batch{frame.messages.begin(), frame.messages.end()};
+    const std::size_t size = std::transform_reduce(batch.begin(), batch.end(), std::size_t{0},
+                                                   std::plus{}, std::ranges::size);
+    const SendResult result =
+        send_messages(batch, {.lifetime = settings_.lifetime, .capture_time = frame.start_time});
     GST_LOG("channel %d: %s %" G_GUINT64_FORMAT " of %zu bytes: %s", settings_.channel,
             identity.is_keyframe ? "keyframe" : "frame", identity.number, size,
             result ? "accepted" : to_string(result.error().reason).data());
@@ -83,7 +98,7 @@ void FrameSender::send_queued_frames() {
     }
     queue_.pop_front();
     if (result) {
-      sent_frames_.emplace(*result, identity);
+      sent_frames_.emplace(*result + (batch.size() - 1), SentFrame{identity, batch.size()});
       output_meter_.add_frame(size);
     } else {
       handle_refusal(identity, result.error().reason);
@@ -94,14 +109,27 @@ void FrameSender::send_queued_frames() {
   }
 }
 
-SendResult FrameSender::send_message(Payload bytes, SendOptions options) {
+SendResult FrameSender::send_messages(Batch messages, SendOptions options) {
   const auto peer = find_channel_peer(client_, settings_);
   if (!peer) {
     return tl::unexpected{Refusal{RefusalReason::not_connected}};
   }
   options.channel = settings_.channel;
   options.priority = settings_.priority;
-  return client_.send(*peer, bytes, options);
+  return client_.send_batch(*peer, messages, options);
+}
+
+template <typename Visitor>
+void FrameSender::visit_sent_frames(SendId first_send_id, std::uint64_t count, Visitor visit) {
+  const SendId end = first_send_id + count;
+  for (auto entry = sent_frames_.lower_bound(first_send_id); entry != sent_frames_.end(); ++entry) {
+    const SendId frame_end = entry->first + 1;
+    const SendId frame_start = frame_end - entry->second.message_count;
+    if (frame_start >= end) {
+      return;
+    }
+    visit(entry->second, std::min(end, frame_end) - std::max(first_send_id, frame_start));
+  }
 }
 
 void FrameSender::read_feedback() {
@@ -151,13 +179,12 @@ void FrameSender::handle_event(Epoch epoch, const EventDetail& event) {
     is_leased_ = !change->operator_name.empty();
   }
   if (const auto* report = std::get_if<OutcomeReport>(&event)) {
-    for (const auto& [send_id, frame] : find_sent_frames(report->first_send_id, report->count)) {
-      handle_outcome(frame, *report);
-    }
+    visit_sent_frames(
+        report->first_send_id, report->count,
+        [&](SentFrame& frame, std::size_t count) { handle_outcome(frame, count, *report); });
   } else if (const auto* hint = std::get_if<LossHint>(&event)) {
-    for (const auto& [send_id, frame] : find_sent_frames(hint->first_send_id, hint->count)) {
-      handle_loss(frame);
-    }
+    visit_sent_frames(hint->first_send_id, hint->count,
+                      [&](SentFrame& frame, std::size_t count) { handle_loss(frame, count); });
   } else if (std::holds_alternative<Connected>(event) || std::holds_alternative<Reset>(event) ||
              std::holds_alternative<LeaseChange>(event)) {
     keyframes_.require_keyframe();
@@ -177,12 +204,20 @@ void FrameSender::handle_event(Epoch epoch, const EventDetail& event) {
 }
 
 // The outcome `unknown` is no sign of a loss: every frame has it while nobody is watching.
-void FrameSender::handle_outcome(const FrameIdentity& frame, const OutcomeReport& report) {
+void FrameSender::handle_outcome(SentFrame& frame, std::size_t message_count,
+                                 const OutcomeReport& report) {
   if (report.outcome == Outcome::refused) {
-    handle_refusal(frame, report.refusal_reason);
-  } else if ((report.outcome == Outcome::delivered || report.is_forwarded) && frame.is_keyframe) {
-    stall_detector_.handle_delivered_keyframe();
-    keyframes_.reset_backoff();
+    // The refusals of one frame may come in several reports.
+    if (!std::exchange(frame.is_refused, true)) {
+      handle_refusal(frame.identity, report.refusal_reason);
+    }
+  } else if ((report.outcome == Outcome::delivered || report.is_forwarded) &&
+             frame.identity.is_keyframe) {
+    frame.delivered_count += message_count;
+    if (frame.delivered_count + get_tolerable_loss(frame.message_count) >= frame.message_count) {
+      stall_detector_.handle_delivered_keyframe();
+      keyframes_.reset_backoff();
+    }
   }
 }
 
@@ -201,11 +236,14 @@ void FrameSender::handle_refusal(const FrameIdentity& frame, RefusalReason reaso
   }
 }
 
-void FrameSender::handle_loss(const FrameIdentity& frame) {
-  if (frame.is_reference) {
-    keyframes_.handle_lost_frame(frame.number);
+void FrameSender::handle_loss(SentFrame& frame, std::size_t message_count) {
+  if (frame.identity.is_reference) {
+    keyframes_.handle_lost_frame(frame.identity.number);
   }
-  if (frame.is_keyframe) {
+  const std::size_t limit = get_tolerable_loss(frame.message_count);
+  const std::size_t previous_count =
+      std::exchange(frame.lost_count, frame.lost_count + message_count);
+  if (frame.identity.is_keyframe && previous_count <= limit && frame.lost_count > limit) {
     handle_failed_keyframe(StallCause::keyframes_lost);
   }
 }
@@ -223,8 +261,8 @@ void FrameSender::report_stall(TimePoint now) {
     next_report_time_ = now + kStallReportInterval;
     const auto cause = static_cast<std::uint64_t>(*stall_cause_);
     // The next report repeats one that is refused or lost.
-    (void)send_message(encode_frame_message({MessageType::stall_report, cause}),
-                       {.lifetime = kMaxLifetime});
+    const std::vector<std::byte> message = encode_frame_message({MessageType::stall_report, cause});
+    (void)send_messages(std::array{Payload{message}}, {.lifetime = kMaxLifetime});
   }
 }
 

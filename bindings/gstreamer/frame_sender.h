@@ -2,11 +2,11 @@
 
 #include <deque>
 #include <map>
-#include <ranges>
 
 #include "bindings/gstreamer/bitrate_controller.h"
 #include "bindings/gstreamer/channel_client.h"
 #include "bindings/gstreamer/frame_message.h"
+#include "bindings/gstreamer/frame_parser.h"
 #include "bindings/gstreamer/keyframe_scheduler.h"
 #include "bindings/gstreamer/output_meter.h"
 #include "bindings/gstreamer/stall_detector.h"
@@ -18,6 +18,7 @@ struct SenderSettings : ChannelSettings {
   Duration lifetime{};
   Duration min_keyframe_interval{};
   bool sends_only_when_watched = false;
+  bool sends_slices = false;
 };
 
 struct EncoderRequests {
@@ -36,7 +37,8 @@ class FrameSender {
   void start_rate_control(const BitrateController& controller) { bitrate_controller_ = controller; }
   /// Numbers and sends `message`, of whose lifetime `age` has passed. Once a reference frame is
   /// refused, the frames up to the next keyframe are useless, and are not sent.
-  void send_frame(FrameMessage message, Duration age);
+  /// With `sends_slices`, a frame is split as its `layout` allows.
+  void send_frame(FrameMessage message, Duration age, const SliceLayout& layout = {});
   /// Frames may be missing before the next call of send_frame, so it is useless unless a keyframe.
   void handle_discontinuity();
   /// The pipeline is playing, so a lack of frames is a stall.
@@ -64,24 +66,30 @@ class FrameSender {
   struct QueuedFrame {
     FrameIdentity identity;
     TimePoint start_time;  ///< Of the lifetime.
-    std::vector<std::byte> bytes;
+    std::vector<std::vector<std::byte>> messages;
+  };
+  struct SentFrame {
+    FrameIdentity identity;
+    std::size_t message_count = 0;
+    std::size_t lost_count = 0;
+    std::size_t delivered_count = 0;
+    bool is_refused = false;
   };
 
   [[nodiscard]] bool is_suspended() const {
     return settings_.sends_only_when_watched && !is_watched_;
   }
   void send_queued_frames();
-  [[nodiscard]] SendResult send_message(Payload bytes, SendOptions options);
-  /// Returns the frames among the `count` sends from `first_send_id`.
-  [[nodiscard]] auto find_sent_frames(SendId first_send_id, std::uint64_t count) const {
-    return std::ranges::subrange{sent_frames_.lower_bound(first_send_id),
-                                 sent_frames_.lower_bound(first_send_id + count)};
-  }
+  [[nodiscard]] SendResult send_messages(Batch messages, SendOptions options);
+  /// Calls `visit` with each frame among the `count` sends from `first_send_id`, and with the
+  /// number of its messages among them.
+  template <typename Visitor>
+  void visit_sent_frames(SendId first_send_id, std::uint64_t count, Visitor visit);
   void read_feedback();
   void handle_event(Epoch epoch, const EventDetail& event);
-  void handle_outcome(const FrameIdentity& frame, const OutcomeReport& report);
+  void handle_outcome(SentFrame& frame, std::size_t message_count, const OutcomeReport& report);
   void handle_refusal(const FrameIdentity& frame, RefusalReason reason);
-  void handle_loss(const FrameIdentity& frame);
+  void handle_loss(SentFrame& frame, std::size_t message_count);
   void handle_failed_keyframe(StallCause cause);
   void report_stall(TimePoint now);
   [[nodiscard]] std::optional<std::uint64_t> update_bitrate(bool is_keyframe_due);
@@ -93,7 +101,7 @@ class FrameSender {
   StallDetector stall_detector_;
   std::optional<BitrateController> bitrate_controller_;
   std::deque<QueuedFrame> queue_;
-  std::map<SendId, FrameIdentity> sent_frames_;  ///< The latest ones.
+  std::map<SendId, SentFrame> sent_frames_;  ///< The latest ones, by their last message.
   std::uint64_t next_frame_number_;
   std::uint64_t reference_number_ = 0;
   bool has_references_ = false;  ///< Whether the references of the next delta frame were accepted.

@@ -6,7 +6,9 @@ namespace {
 
 gboolean register_elements(GstPlugin* plugin) {
   GST_DEBUG_CATEGORY_INIT(mpdgram_debug_category, "mpdgram", 0, "mpdgramsink and mpdgramsrc");
-  return gst_element_register(plugin, "mpdgramsink", GST_RANK_NONE, mpdgram_sink_get_type()) &&
+  register_concealed_meta();
+  return gst_element_register(plugin, "mpdgrammark", GST_RANK_NONE, mpdgram_mark_get_type()) &&
+         gst_element_register(plugin, "mpdgramsink", GST_RANK_NONE, mpdgram_sink_get_type()) &&
          gst_element_register(plugin, "mpdgramsrc", GST_RANK_NONE, mpdgram_src_get_type());
 }
 

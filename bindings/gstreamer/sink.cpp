@@ -5,6 +5,7 @@
 
 #include <functional>
 
+#include "bindings/gstreamer/frame_parts.h"
 #include "bindings/gstreamer/upstream_pad.h"
 
 namespace mpdgram::gstreamer {
@@ -70,6 +71,7 @@ Sink::~Sink() {
 
 void Sink::configure_encoder(const EncoderControl& encoder) const {
   encoder.apply_default_settings(get_max_bitrate(&encoder));
+  encoder.limit_slice_size(settings_.sends_slices ? kMaxSliceSize : 0);
   if (encoder.disable_intra_refresh()) {
     post_warning(GST_ELEMENT(element_),
                  std::string{"Turned off `intra-refresh` of "} + encoder.get_name() +
@@ -168,6 +170,7 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
       parser_ ? parser_->parse_frame(frame)
               : FrameDependencies{!GST_BUFFER_FLAG_IS_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT)};
   dependencies.is_keyframe &= !dependencies.lacks_parameter_sets;
+  dependencies.layout.format_checksum += dependencies.is_keyframe ? g_str_hash(caps_.c_str()) : 0;
   const Duration paused_duration = update_paused_duration(buffer);
   const auto [age, usual_age, lead] = update_frame_age(buffer, paused_duration);
   const bool is_stale =
@@ -190,7 +193,7 @@ GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
     if (dependencies.lacks_parameter_sets && encoder_input_ && restarts_at_change_) {
       encoder_input_->set_bitrate(status_.target_bitrate);  // The restart writes them again.
     }
-    sender_.send_frame(message, is_stale ? age : age - usual_age);
+    sender_.send_frame(message, is_stale ? age : age - usual_age, dependencies.layout);
     update_frame_skipping();
   }
   gst_buffer_unmap(buffer, &map);

@@ -18,6 +18,7 @@ enum SinkProperty : guint {
   priority_property = ChannelSettings::next_property,
   lifetime_property,
   only_when_watched_property,
+  send_slices_property,
   min_keyframe_interval_property,
   min_bitrate_property,
   max_bitrate_property,
@@ -39,6 +40,9 @@ struct SinkState {
         break;
       case only_when_watched_property:
         settings.sends_only_when_watched = g_value_get_boolean(value) != FALSE;
+        break;
+      case send_slices_property:
+        settings.sends_slices = g_value_get_boolean(value) != FALSE;
         break;
       case min_keyframe_interval_property:
         settings.min_keyframe_interval = milliseconds{g_value_get_uint(value)};
@@ -62,6 +66,8 @@ struct SinkState {
         return g_value_set_uint(value, settings.lifetime / milliseconds{1});
       case only_when_watched_property:
         return g_value_set_boolean(value, static_cast<gboolean>(settings.sends_only_when_watched));
+      case send_slices_property:
+        return g_value_set_boolean(value, static_cast<gboolean>(settings.sends_slices));
       case min_keyframe_interval_property:
         return g_value_set_uint(value, settings.min_keyframe_interval / milliseconds{1});
       case min_bitrate_property:
@@ -118,6 +124,14 @@ void install_sink_properties(GObjectClass* object_class) {
   install(only_when_watched_property,
           g_param_spec_boolean("only-when-watched", "Only when watched",
                                "Send nothing while no program at the far end reads the channel",
+                               FALSE, kSettingFlags));
+  // Off by default, because viewers before 0.5.0 cannot read the parts, and slices cost about 7% of
+  // the bit rate. Turn it on for driving: with the source's `conceal`, a lost packet freezes
+  // nothing. See journal/video-slices.md.
+  install(send_slices_property,
+          g_param_spec_boolean("send-slices", "Send slices",
+                               "Send each slice of an H.264 frame in a packet of its own, so that "
+                               "a source can conceal its loss",
                                FALSE, kSettingFlags));
   install(min_keyframe_interval_property,
           g_param_spec_uint("min-keyframe-interval", "Minimum keyframe interval",

@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "bindings/gstreamer/elements.h"
+
 namespace mpdgram::gstreamer {
 namespace {
 
@@ -61,8 +63,7 @@ GstFlowReturn Source::wait_for_buffer(GstBuffer** buffer) {
   const std::scoped_lock lock{mutex_};
   StallWarner warner;
   TimePoint check_time = client_->get_time() + FrameReceiver::kStallDuration;
-  while (gst_poll_wait(poll_.get(), queue_.empty() ? kStallCheckInterval.count() : 0) >= 0 ||
-         errno != EBUSY) {
+  while (gst_poll_wait(poll_.get(), get_poll_timeout().count()) >= 0 || errno != EBUSY) {
     // In PAUSED, the base class would hold a returned buffer until PLAYING.
     const TimePoint wait_time = client_->get_time();
     if (const GstFlowReturn result = gst_base_src_wait_playing(element_); result != GST_FLOW_OK) {
@@ -88,6 +89,13 @@ GstFlowReturn Source::wait_for_buffer(GstBuffer** buffer) {
     }
   }
   return GST_FLOW_FLUSHING;
+}
+
+Duration Source::get_poll_timeout() const {
+  const TimePoint now = client_->get_time();
+  return queue_.empty()
+             ? std::clamp(receiver_->get_next_timeout(), now, now + kStallCheckInterval) - now
+             : 0s;
 }
 
 bool Source::update_attachment() {
@@ -153,9 +161,9 @@ void Source::run_prefetch_loop(const std::stop_token& stop_token) {
 
 GstBuffer* Source::make_buffer(const ReceivedFrame& frame) {
   const FrameMessage& message = frame.message;
-  const Payload preamble = frame.is_discontinuous ? message.preamble : Payload{};
-  GstBuffer* const buffer = gst_buffer_new_and_alloc(preamble.size() + message.frame.size());
-  for (gsize offset = 0; const Payload bytes : {preamble, message.frame}) {
+  GstBuffer* const buffer =
+      gst_buffer_new_and_alloc(message.preamble.size() + message.frame.size());
+  for (gsize offset = 0; const Payload bytes : {message.preamble, message.frame}) {
     offset += bytes.empty() ? 0 : gst_buffer_fill(buffer, offset, bytes.data(), bytes.size());
   }
   if (message.type == MessageType::delta_frame) {
@@ -163,6 +171,9 @@ GstBuffer* Source::make_buffer(const ReceivedFrame& frame) {
   }
   if (frame.is_discontinuous) {
     GST_BUFFER_FLAG_SET(buffer, GST_BUFFER_FLAG_DISCONT);
+  }
+  if (frame.is_concealed) {
+    mark_as_concealed(buffer);
   }
   if (gst_base_src_get_do_timestamp(element_) == FALSE) {
     set_timestamps(buffer, frame);

@@ -18,7 +18,7 @@ class Source {
  public:
   explicit Source(GstBaseSrc* element) : element_(element) {}
 
-  [[nodiscard]] ChannelSettings& get_settings() { return settings_; }
+  [[nodiscard]] ReceiverSettings& get_settings() { return settings_; }
   [[nodiscard]] Duration get_pipeline_delay() const { return pipeline_delay_; }
   /// Returns how long after its timestamp a synchronized sink should show a buffer.
   [[nodiscard]] Duration get_latency() const;
@@ -43,6 +43,7 @@ class Source {
   /// Attaches again if a lease refuses the requests for a keyframe, because a driven robot makes
   /// one for each new reader. Returns false after it has posted an error.
   [[nodiscard]] bool update_attachment();
+  [[nodiscard]] Duration get_poll_timeout() const;
   [[nodiscard]] GstFlowReturn pop_buffer(GstBuffer** buffer);
   /// Returns false if the receiver has no frame.
   bool enqueue_frame();
@@ -53,7 +54,7 @@ class Source {
   void set_timestamps(GstBuffer* buffer, const ReceivedFrame& frame);
 
   GstBaseSrc* element_;
-  ChannelSettings settings_;
+  ReceiverSettings settings_;
   Owned<GstCaps> unix_time_caps_{gst_caps_new_empty_simple("timestamp/x-unix")};
   Owned<GstPoll> poll_{gst_poll_new(TRUE)};
   GstPollFD descriptor_ = GST_POLL_FD_INIT;

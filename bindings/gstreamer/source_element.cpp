@@ -22,6 +22,7 @@ G_DEFINE_TYPE(MpdgramSrc, mpdgram_src, GST_TYPE_PUSH_SRC)
 namespace {
 
 constexpr guint kPipelineDelayProperty = ChannelSettings::next_property;
+constexpr guint kConcealProperty = kPipelineDelayProperty + 1;
 
 Source& get_source(gpointer element) { return *static_cast<MpdgramSrc*>(element)->source; }
 
@@ -80,12 +81,19 @@ void mpdgram_src_class_init(MpdgramSrcClass* klass) {
   GObjectClass* const object_class = G_OBJECT_CLASS(klass);
   object_class->set_property = [](GObject* object, guint property, const GValue* value,
                                   GParamSpec*) {
-    get_source(object).get_settings().set_property(property, value);
+    ReceiverSettings& settings = get_source(object).get_settings();
+    if (property == kConcealProperty) {
+      settings.conceals = g_value_get_boolean(value) != FALSE;
+    } else {
+      settings.set_property(property, value);
+    }
   };
   object_class->get_property = [](GObject* object, guint property, GValue* value, GParamSpec*) {
     Source& source = get_source(object);
     if (property == kPipelineDelayProperty) {
       g_value_set_uint(value, source.get_pipeline_delay() / std::chrono::milliseconds{1});
+    } else if (property == kConcealProperty) {
+      g_value_set_boolean(value, static_cast<gboolean>(source.get_settings().conceals));
     } else {
       source.get_settings().get_property(property, value);
     }
@@ -100,6 +108,14 @@ void mpdgram_src_class_init(MpdgramSrcClass* klass) {
       g_param_spec_uint("pipeline-delay", "Pipeline delay",
                         "The time that the latest frame took in the sending pipeline, in ms", 0,
                         G_MAXUINT, 0, G_PARAM_READABLE));
+  // Off by default, because a recorder or a perception model expects exact pictures. Turn it on for
+  // driving, with mpdgrammark after the decoder. See journal/video-slices.md.
+  g_object_class_install_property(
+      object_class, kConcealProperty,
+      g_param_spec_boolean("conceal", "Conceal",
+                           "Replace the lost slices of a sink with send-slices, instead of "
+                           "freezing. Such frames have the flag CORRUPTED",
+                           FALSE, kSettingFlags));
   override_source_functions(&klass->parent.parent_class);
   klass->parent.create = [](GstPushSrc* element, GstBuffer** buffer) {
     return get_source(element).wait_for_buffer(buffer);

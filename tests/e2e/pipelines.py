@@ -22,7 +22,7 @@ CAMERA = f"videotestsrc is-live=true pattern=snow ! {RAW_CAPS}"
 ENCODER = ("x264enc name=encoder tune=zerolatency speed-preset=ultrafast bitrate=1000 threads=1 "
            "key-int-max=100000")
 
-Frame = namedtuple("Frame", "checksum size is_keyframe is_discontinuous pts dts")
+Frame = namedtuple("Frame", "checksum size is_keyframe is_discontinuous pts dts is_corrupted corner")
 
 
 class Recording(list):
@@ -37,7 +37,8 @@ class Recording(list):
         buffer = info.get_buffer()
         self.append(Frame(zlib.crc32(buffer.extract_dup(0, buffer.get_size())), buffer.get_size(),
                           not buffer.has_flags(Gst.BufferFlags.DELTA_UNIT),
-                          buffer.has_flags(Gst.BufferFlags.DISCONT), buffer.pts, buffer.dts))
+                          buffer.has_flags(Gst.BufferFlags.DISCONT), buffer.pts, buffer.dts,
+                          buffer.has_flags(Gst.BufferFlags.CORRUPTED), buffer.extract_dup(0, 4)))
         return Gst.PadProbeReturn.OK
 
 

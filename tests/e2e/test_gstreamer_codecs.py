@@ -35,6 +35,13 @@ def count_recoveries(receiver):
     return sum(frame.is_discontinuous for frame in list(receiver.frames))
 
 
+def wait_for_equal_pictures(sender, pictures):
+    """The sender's own decoder may be behind the viewer's."""
+    checksums = {picture.checksum for picture in pictures}
+    wait_until(lambda: checksums <= {picture.checksum for picture in list(sender.pictures)},
+               "each picture equals one that the sender has decoded")
+
+
 @pytest.mark.parametrize("codec", CODECS)
 def test_late_viewer_on_lossy_path_gets_exact_pictures(fleet, codec):
     encoder, decoder = CODECS[codec]
@@ -49,8 +56,38 @@ def test_late_viewer_on_lossy_path_gets_exact_pictures(fleet, codec):
 
         wait_until(lambda: count_recoveries(receiver) >= 3 and len(receiver.pictures) >= 30,
                    "the picture recovers repeatedly")
-        checksums = {picture.checksum for picture in list(receiver.pictures)}
-        sender.wait_for_frames()
 
-        assert checksums <= {picture.checksum for picture in list(sender.pictures)}
+        wait_for_equal_pictures(sender, list(receiver.pictures))
         assert not any(message.startswith("error") for message in receiver.read_messages())
+
+
+@pytest.mark.parametrize("stream_format", ["byte-stream", "avc"])
+def test_only_marked_pictures_differ_with_concealment(fleet, stream_format):
+    robot, gateway, _ = start_emulated_robot(fleet, "loss_percent=3\n")
+    encoder = ("x264enc name=encoder speed-preset=veryfast threads=1 bitrate=1500 tune=zerolatency "
+               f"option-string=psy=0 ! video/x-h264,stream-format={stream_format}")
+    with Pipelines() as pipelines:
+        sender = pipelines.start_sender(
+            robot, "lifetime=2000 send-slices=true min-bitrate=1000",
+            camera=f"videotestsrc is-live=true pattern=snow ! {RAW_CAPS}",
+            encoder=f"{encoder} ! tee name=tee ! queue ! {H264_DECODER} "
+                    "! fakesink name=display async=false tee. ! queue")
+        viewer = pipelines.start_receiver(gateway, "robot=r1 conceal=true",
+                                          "avdec_h264 ! mpdgrammark")
+        recorder = pipelines.start_receiver(gateway, decoder=H264_DECODER)
+
+        def count_repairs():
+            flags = [frame.is_corrupted for frame in list(viewer.frames)]
+            return list(zip(flags, flags[1:])).count((True, False))
+
+        wait_until(lambda: count_repairs() >= 5 and len(recorder.pictures) >= 10, "five repairs")
+
+        pictures = list(viewer.pictures)
+        flagged_times = {frame.pts for frame in list(viewer.frames) if frame.is_corrupted}
+        assert {picture.corner for picture in pictures
+                if picture.pts in flagged_times} == {bytes([178] * 4)}
+        wait_for_equal_pictures(sender, [
+            *(picture for picture in pictures if picture.pts not in flagged_times),
+            *list(recorder.pictures)])
+        assert sender.get_encoder_property("option-string") == "psy=0:slice-max-size=1200"
+        assert not any(message.startswith("error") for message in viewer.read_messages())
