@@ -87,6 +87,18 @@ constexpr auto kFieldRules = std::to_array<FieldRule>({
     {"streamheader", is_array<is_buffer>},
 });
 
+/// RTP caps have the numbers of SDP parameters as strings.
+bool is_valid_as_number(const FieldRule& rule, const GValue* value) {
+  gint64 number = 0;
+  if (!is_string(value, R"(\d{1,9})") ||
+      g_ascii_string_to_signed(g_value_get_string(value), 10, 0, G_MAXINT, &number, nullptr) == FALSE) {
+    return false;
+  }
+  GValue integer = G_VALUE_INIT;
+  g_value_set_int(g_value_init(&integer, G_TYPE_INT), static_cast<gint>(number));
+  return rule.is_valid(&integer);
+}
+
 }  // namespace
 
 void remove_unsafe_fields(GstStructure* structure) {
@@ -97,8 +109,9 @@ void remove_unsafe_fields(GstStructure* structure) {
     const auto* const rule = std::ranges::find_if(kFieldRules, [&](const FieldRule& entry) {
       return matches_pattern(entry.name_pattern, name);
     });
-    if (rule == kFieldRules.end() ? is_media
-                                  : !rule->is_valid(gst_structure_get_value(structure, name))) {
+    const GValue* const value = gst_structure_get_value(structure, name);
+    const bool is_kept = rule == kFieldRules.end() ? !is_media : rule->is_valid(value) || (!is_media && is_valid_as_number(*rule, value));
+    if (!is_kept) {
       gst_structure_remove_field(structure, name);
     }
   }
