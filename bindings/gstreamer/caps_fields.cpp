@@ -91,7 +91,8 @@ constexpr auto kFieldRules = std::to_array<FieldRule>({
 bool is_valid_as_number(const FieldRule& rule, const GValue* value) {
   gint64 number = 0;
   if (!is_string(value, R"(\d{1,9})") ||
-      g_ascii_string_to_signed(g_value_get_string(value), 10, 0, G_MAXINT, &number, nullptr) == FALSE) {
+      g_ascii_string_to_signed(g_value_get_string(value), 10, 0, G_MAXINT, &number, nullptr) ==
+          FALSE) {
     return false;
   }
   GValue integer = G_VALUE_INIT;
@@ -110,7 +111,10 @@ void remove_unsafe_fields(GstStructure* structure) {
       return matches_pattern(entry.name_pattern, name);
     });
     const GValue* const value = gst_structure_get_value(structure, name);
-    const bool is_kept = rule == kFieldRules.end() ? !is_media : rule->is_valid(value) || (!is_media && is_valid_as_number(*rule, value));
+    const bool is_kept =
+        rule == kFieldRules.end()
+            ? !is_media
+            : rule->is_valid(value) || (!is_media && is_valid_as_number(*rule, value));
     if (!is_kept) {
       gst_structure_remove_field(structure, name);
     }

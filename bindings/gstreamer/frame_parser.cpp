@@ -50,7 +50,7 @@ class NalUnitParser : public FrameParser {
       }
       frame = frame.subspan(unit->size);
     }
-    result.layout.format_checksum = result.is_keyframe ? hash_parameter_sets() : 0;
+    result.layout.format_checksum = hash_parameter_sets();
     result.is_reference |= has_parameter_set;  // Later frames may use it.
     if (result.is_keyframe && !has_sequence_header) {
       result.lacks_parameter_sets = parameter_sets_.empty() && length_size_ == 0;

@@ -17,7 +17,7 @@ struct SliceLayout {
     std::uint32_t first_macroblock = 0;
   };
   std::vector<Slice> slices;
-  /// For a keyframe, a hash of the stream's current parameter sets.
+  /// A hash of the stream's current parameter sets.
   std::uint32_t format_checksum = 0;
 };
 

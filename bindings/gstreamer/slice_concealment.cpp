@@ -119,9 +119,11 @@ std::optional<Bytes> conceal_missing_slices(const GstCaps* caps, Payload keyfram
   }
   Bytes frame;
   for (std::size_t index = 0, unit_index = 0; index <= parts.size(); ++index) {
-    if (unit_index < units.size() && picture->missing_ranges[unit_index].next_part_index == index &&
-        !stream.append_unit(frame, units[unit_index++])) {
-      return std::nullopt;
+    if (unit_index < units.size() && picture->missing_ranges[unit_index].next_part_index == index) {
+      if (!stream.append_unit(frame, units[unit_index])) {
+        return std::nullopt;
+      }
+      ++unit_index;
     }
     if (index < parts.size()) {
       frame.insert(frame.end(), parts[index].bytes.begin(), parts[index].bytes.end());

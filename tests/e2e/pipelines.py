@@ -22,7 +22,8 @@ CAMERA = f"videotestsrc is-live=true pattern=snow ! {RAW_CAPS}"
 ENCODER = ("x264enc name=encoder tune=zerolatency speed-preset=ultrafast bitrate=1000 threads=1 "
            "key-int-max=100000")
 
-Frame = namedtuple("Frame", "checksum size is_keyframe is_discontinuous pts dts is_corrupted corner")
+Frame = namedtuple(
+    "Frame", "checksum size is_keyframe is_discontinuous pts dts is_corrupted corner")
 
 
 class Recording(list):

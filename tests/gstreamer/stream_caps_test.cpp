@@ -37,11 +37,16 @@ TEST_F(StreamCapsTest, KeepsTheFieldsThatAudioDecodersRequire) {
 }
 
 TEST_F(StreamCapsTest, KeepsTheNumbersThatRtpCapsHaveAsStrings) {
-  const std::string text = "application/x-rtp,encoding-name=RAW,sampling=YCbCr-4:2:0,depth=(string)8,width=(string)80,layer=(string)3";
+  const std::string text =
+      "application/"
+      "x-rtp,encoding-name=RAW,sampling=YCbCr-4:2:0,depth=(string)8,width=(string)80,layer=(string)"
+      "3";
   const Owned<GstCaps> expected_caps{gst_caps_from_string(text.c_str())};
-  for (const char* invalid_field : {"", ",height=(string)0", ",height=(string)2000000000", ",height=(string)60x"}) {
+  for (const char* invalid_field :
+       {"", ",height=(string)0", ",height=(string)2000000000", ",height=(string)60x"}) {
     const Owned<GstCaps> caps = parse_untrusted_caps(text + invalid_field);
-    EXPECT_TRUE(caps && gst_caps_is_strictly_equal(caps.get(), expected_caps.get())) << invalid_field;
+    EXPECT_TRUE(caps && gst_caps_is_strictly_equal(caps.get(), expected_caps.get()))
+        << invalid_field;
   }
 }
 
