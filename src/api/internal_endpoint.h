@@ -84,7 +84,7 @@ class InternalRobot : public InternalEndpoint<Robot> {
   virtual void abort() = 0;
 };
 
-/// An operator's endpoint, which has a link to each gateway. Each link has its own SendIds.
+/// An operator's endpoint, which has a link to each gateway.
 class InternalStation : public InternalEndpoint<Endpoint> {
  public:
   /// Grows when the endpoint learns of a gateway.

@@ -25,14 +25,14 @@ class RobotDriver final : public driver::SocketDriver {
   RobotDriver(std::unique_ptr<RandomSource> random, robot::InitiatorCore& core,
               std::unique_ptr<endpoint::EndpointCore> core_owner, driver::DriverResources resources,
               const driver::DriverOptions& options, log::EpochStore epoch_store,
-              std::unique_ptr<driver::GatewayStore> gateway_store)
+              std::unique_ptr<driver::GatewayStore> gateway_store, bool is_operator)
       : driver::SocketDriver(std::move(random), std::move(core_owner), std::move(resources),
                              options),
         core_(core),
         epoch_store_(std::move(epoch_store)),
         gateway_store_(std::move(gateway_store)),
         registry_(core),
-        binder_(core, get_sockets(), registry_, options.dscp) {}
+        binder_(core, get_sockets(), registry_, options.dscp, is_operator) {}
 
   [[nodiscard]] paths::PathRegistry& get_registry() { return registry_; }
 
@@ -196,9 +196,9 @@ Result<std::unique_ptr<Interface>> open_initiator(const RobotConfig& config, con
   auto& core = **core_owner;
   const driver::DriverOptions options{
       clock, kBatchCapacity, config.policy.stated_clock_error.has_value(), config.policy.dscp};
-  auto driver = std::make_unique<RobotDriver>(std::move(random), core, std::move(*core_owner),
-                                              std::move(*resources), options,
-                                              std::move(epoch_store), std::move(gateway_store));
+  auto driver = std::make_unique<RobotDriver>(
+      std::move(random), core, std::move(*core_owner), std::move(*resources), options,
+      std::move(epoch_store), std::move(gateway_store), operator_run != nullptr);
   return driver->start_paths(std::move(*selectors), config.state_directory).map([&] {
     driver->process();
     return make_adapter(core, std::move(driver));

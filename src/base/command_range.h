@@ -12,7 +12,7 @@
 namespace mpdgram {
 
 /// Commands whose outcome an operator's applications got as `unknown`. They know a command by the
-/// takeover's epoch and number, and the rest of the log by the SendId of its gateway's endpoint.
+/// takeover's epoch and number, and the rest of the log by the SendId of the endpoint.
 struct CommandRange {
   Epoch epoch = 0;
   SequenceNumber first_sequence = 0;

@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from daemons import Fleet, parse_record, send_until_received, wait_for_record
+from daemons import Fleet, parse_record, send_until_received, wait_for_record, wait_until
+from namespaces import Network
 from takeover import Takeover, send_command
 
 
@@ -191,6 +192,26 @@ def test_failed_takeover_names_fault_of_local_network(fleet: Fleet, fault: str,
     operator = fleet.start_daemon(["operator", "r1", gateway, "--timeout-s=60"],
                                   fleet.authorize_operator("alice"))
     operator.wait_for_log(expected_error)
+
+
+def test_gateways_that_do_not_answer_arp_block_no_other_gateway(fleet: Fleet,
+                                                                network: Network) -> None:
+    host = network.gateway
+    host.run_script("ip link add name lan up type veth peer name other", "ip link set other up",
+                    "ip address add 10.9.0.1/24 dev lan",
+                    "echo 600 > /proc/sys/net/ipv4/neigh/lan/mcast_solicit")
+    robot_key, key = fleet.authorize_robot("r1"), fleet.authorize_operator("alice")
+    gateway = fleet.start_gateway(prefix=host.prefix)
+    fleet.start_robot(robot_key, [gateway], prefix=host.prefix)
+    contacts = [f"--gateway={fleet.create_key(f'g{index}').public_key}@10.9.0.{index}:7000"
+                for index in range(2, 62)]
+    operator = fleet.start_daemon(
+        ["operator", "r1", f"--gateway={gateway.contact}", *contacts, "--timeout-s=60"], key, host.prefix)
+
+    wait_until(lambda: host.run_script("awk '/^Udp:/ {print $7}' /proc/net/snmp").split()[1] != "0",
+               "a send buffer of the operator is full")
+    operator.wait_for_log("holding the lease")
+    assert operator.get_status()["socket_send_errors"] == 0
 
 
 def test_takeover_survives_robot_that_returns_with_lower_epoch(link, start_operator):

@@ -174,6 +174,21 @@ TEST_F(ReconcilerTest, CommandsHaveRowsAlthoughTheirRecordFollowsCloseAndRotatio
               testing::ElementsAre("0-2 indeterminate", "1000-1002 indeterminate"));
 }
 
+TEST_F(ReconcilerTest, CommandsHaveRowsAlthoughLaterTakeoverSharesTheirSegment) {
+  const SendId logged_id = encode_logged_send_id({2, 0});
+  constexpr std::uint64_t kLaterStart = std::uint64_t{1} << 40U;
+  log::SegmentWriter writer{make_rotating_config(Role::robot)};
+  ASSERT_TRUE(writer.commit_batch(
+      {}, {.opened = {kOpened},
+           .ranges = {make_range(RangeKind::sent, 0, 2, std::uint64_t{logged_id})},
+           .closed = {{kOpened.connection_id}},
+           .events = {make_pending_record({1000, 1, 1002, 0}),
+                      make_pending_record({kLaterStart, 1, kLaterStart, 0})}}));
+  ASSERT_TRUE(
+      writer.commit_batch({}, {.events = {encode_command_range({1, 1000, 50, 2, logged_id})}}));
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("1000-1002 indeterminate"));
+}
+
 TEST_F(ReconcilerTest, CommandsOfPreviousLinkHaveRowsIfCrashFollowsFailover) {
   for (const std::uint64_t first_pending : {1002U, 1008U}) {
     const auto state_directory = directory.get_path() / fmt::format("gateway-{}", first_pending);

@@ -44,16 +44,19 @@ class OfflineRobot {
   std::unique_ptr<api::InternalRobot> endpoint_;
 };
 
-/// An operator's endpoint with an OfflineDriver and one gateway.
+/// An operator's endpoint with an OfflineDriver and two gateways.
 class OfflineStation {
  public:
   /// `now` must outlive this object.
   explicit OfflineStation(const TimePoint& now) {
-    const GatewayAddress gateway{derive_public_key(make_key(3)), "g:7000"};
-    const robot::RobotCoreConfig config{.private_key = make_key(1),
-                                        .gateways = {{gateway.address, gateway.public_key}},
-                                        .membership = std::make_shared<membership::Membership>(
-                                            std::vector{gateway}, membership::FleetIdentity{})};
+    const std::vector<GatewayAddress> gateways{{derive_public_key(make_key(3)), "g:7000"},
+                                               {derive_public_key(make_key(4)), "h:7000"}};
+    robot::RobotCoreConfig config{.private_key = make_key(1),
+                                  .membership = std::make_shared<membership::Membership>(
+                                      gateways, membership::FleetIdentity{})};
+    for (const GatewayAddress& gateway : gateways) {
+      config.gateways.push_back({gateway.address, gateway.public_key});
+    }
     core_ = station::make_station_core(now, config, random_).value();
     endpoint_ = api::make_station_adapter(*core_, std::make_unique<OfflineDriver>(now));
   }

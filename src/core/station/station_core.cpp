@@ -21,6 +21,7 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
         learner_(config_, paths_, get_sessions(), random) {
     link_config_.gateways.clear();
     std::vector<GatewayAddress> configured_gateways;
+    configured_gateways.reserve(config_.gateways.size());
     for (const Peer& gateway : config_.gateways) {
       configured_gateways.push_back({gateway.public_key, gateway.name});
     }
@@ -91,7 +92,9 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
 
   SendResult send_batch(TimePoint now, LinkId link, Batch batch,
                         const SendOptions& options) override {
-    return send_to(now, get_link(link).get_destination(), batch, options);
+    endpoint::Destination& destination = get_link(link).get_destination();
+    destination.next_send_id = std::exchange(next_send_id_, next_send_id_ + batch.size());
+    return send_to(now, destination, batch, options);
   }
   [[nodiscard]] SendRate get_send_rate(TimePoint now, LinkId link) const override {
     return get_rate_to(now, get_link(link).get_destination());
@@ -343,6 +346,7 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
   std::deque<GatewayLink> links_;
   std::set<LinkId> changing_links_;  ///< Has every link that is not steady, after a scan.
   std::size_t session_count_ = 0;    ///< After the latest update_links.
+  SendId next_send_id_ = 0;  ///< For all links, because the log identifies a refusal by it alone.
   bool is_scan_due_ = false;
   TimePoint scan_time_ = kDistantPast;
   ConnectionId list_source_id_{};  ///< What the learner takes for the current connection.

@@ -8,14 +8,15 @@
 
 namespace mpdgram::driver {
 
-/// Opens a socket that sends from the address of its argument, and receives nothing.
+/// Opens a socket that sends from the address of its argument. A gateway's receives nothing.
 using SendSocketOpener = std::function<Result<io::UdpSocket>(const io::UdpSocket&)>;
 
 /// Sends the packets of one socket in batches, and handles the errors.
 ///
 /// A packet occupies its socket's send buffer until it leaves the host, which takes seconds if its
 /// next hop does not answer ARP. A robot's socket has one next hop, so a full buffer drops packets.
-/// A gateway's is shared by all robots, so sending continues on a new socket with an empty buffer.
+/// A gateway's is shared by all robots, and an operator's by all gateways, so sending continues on
+/// a new socket with an empty buffer.
 /// The kernel's limits per neighbor and per device bound what the old ones hold.
 class PacketSender {
  public:
@@ -29,6 +30,11 @@ class PacketSender {
   std::size_t send_batch(io::UdpSocket& socket, endpoint::EndpointCore& core, TimePoint now);
   /// Returns why the latest of those was refused.
   [[nodiscard]] int get_error_number() const { return error_number_; }
+  [[nodiscard]] bool has_send_socket() const { return send_socket_.has_value(); }
+  /// Returns the new socket, if there is one. The caller must pass it to send_batch from now on.
+  [[nodiscard]] std::optional<io::UdpSocket> take_send_socket() {
+    return std::exchange(send_socket_, std::nullopt);
+  }
 
  private:
   io::SendBatch batch_;

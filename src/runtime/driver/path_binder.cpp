@@ -101,9 +101,15 @@ Result<void> PathBinder::open_socket(TimePoint now, const paths::PathBinding& bi
   path.unanswered_test_count = 0;
   io::UdpSocketOptions options = make_socket_options(binding, kRobotSendBufferSize, dscp_);
   options.tracks_unsent_bytes = path.discovered.properties.reads_socket_queue;
+  SendSocketOpener open_send_socket;
+  if (is_operator_) {
+    open_send_socket = [options](const io::UdpSocket& socket) {
+      return socket.open_on_same_port(options);
+    };
+  }
   return io::UdpSocket::open(options)
       .and_then([&](io::UdpSocket socket) {
-        return sockets_.add_socket(path.path_id, std::move(socket));
+        return sockets_.add_socket(path.path_id, std::move(socket), open_send_socket, is_operator_);
       })
       .map([&path] { path.has_socket = true; });
 }

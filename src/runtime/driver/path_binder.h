@@ -20,8 +20,12 @@ inline constexpr int kPathReceiveBufferSize = 1 << 20;
 class PathBinder {
  public:
   PathBinder(robot::InitiatorCore& core, SocketTable& sockets, paths::PathRegistry& registry,
-             std::uint8_t dscp)
-      : core_(core), sockets_(sockets), registry_(registry), dscp_(dscp) {}
+             std::uint8_t dscp, bool is_operator = false)
+      : core_(core),
+        sockets_(sockets),
+        registry_(registry),
+        dscp_(dscp),
+        is_operator_(is_operator) {}
 
   /// Replaces the paths with `discovered`. A path whose socket cannot be opened is unusable until a
   /// later call opens it, and the result is that failure, unless its device or address has just
@@ -74,6 +78,7 @@ class PathBinder {
   SocketTable& sockets_;
   paths::PathRegistry& registry_;
   std::uint8_t dscp_;
+  bool is_operator_;
   std::map<paths::PathBinding, BoundPath> paths_;
   std::uint32_t next_path_id_ = 0;
   TimePoint next_check_time_ = TimePoint::min();

@@ -22,9 +22,10 @@ SocketTable::SocketTable(io::Poller& poller, const io::Clock& clock, std::size_t
       receive_batch_(io::ReceiveBatch::make_for_coalescing(batch_capacity)) {}
 
 Result<void> SocketTable::add_socket(PathId path_id, io::UdpSocket socket,
-                                     SendSocketOpener open_send_socket) {
+                                     SendSocketOpener open_send_socket, bool is_replaceable) {
   Entry entry{
       path_id, std::move(socket), {receive_batch_.get_capacity(), std::move(open_send_socket)}};
+  entry.is_replaceable = is_replaceable;
   return update_polling(entry, has_wakeups_).map([&] {
     close_sockets(path_id, 1, 1);
     entries_.push_back(std::move(entry));
@@ -205,6 +206,18 @@ void SocketTable::receive_packets(endpoint::EndpointCore& core, std::size_t max_
     while (entry.is_readable && packet_count < max_packet_count) {
       packet_count += receive_batch(core, entry);
     }
+    if (entry.is_replaceable && !entry.is_readable) {
+      replace_socket(entry);
+    }
+  }
+}
+
+void SocketTable::replace_socket(Entry& entry) {
+  if (auto socket = entry.sender.take_send_socket()) {
+    other_drop_count_ += entry.socket.get_receive_drop_count();
+    (void)update_polling(entry, false);
+    entry.socket = std::move(*socket);
+    (void)update_polling(entry, has_wakeups_);  // After a failure, each pass reads the socket.
   }
 }
 
@@ -304,6 +317,8 @@ void SocketTable::send_batches(endpoint::EndpointCore& core, TimePoint now) {
       send_error_count_ += count;
       errors_[entry.path_id] = {now, entry.sender.get_error_number(), /*is_local=*/true};
     }
+    // The old socket is read for the last time before it is replaced.
+    entry.is_readable |= entry.is_replaceable && entry.sender.has_send_socket();
   });
 }
 

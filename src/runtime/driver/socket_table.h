@@ -29,9 +29,10 @@ class SocketTable {
 
   /// Makes `path_id` send from `socket`. Two of its previous sockets keep receiving: the oldest, to
   /// which the peer may still send, and the newest, to which an answer may be on its way.
-  /// `open_send_socket` is for the PacketSender.
+  /// `open_send_socket` is for the PacketSender. If `is_replaceable`, its result also receives.
   [[nodiscard]] Result<void> add_socket(PathId path_id, io::UdpSocket socket,
-                                        SendSocketOpener open_send_socket = {});
+                                        SendSocketOpener open_send_socket = {},
+                                        bool is_replaceable = false);
   void remove_previous_sockets(PathId path_id) { close_sockets(path_id, 0, 1); }
   void remove_sockets(PathId path_id);
   /// Makes `path_id` send from its oldest socket again, and closes the others.
@@ -84,6 +85,7 @@ class SocketTable {
     bool is_polled = false;
     bool is_readable = false;
     bool is_for_neighbors = false;
+    bool is_replaceable = false;
     bool has_received = false;
     bool is_test_due = false;
     unsigned copy_interval = 1;
@@ -110,6 +112,8 @@ class SocketTable {
   void copy_to_oldest_socket(const Entry& entry, const Route& route,
                              std::span<const std::byte> packet);
   Result<void> update_polling(Entry& entry, bool is_polled);
+  /// Continues on the new socket of the PacketSender, if it has one.
+  void replace_socket(Entry& entry);
   std::size_t receive_batch(endpoint::EndpointCore& core, Entry& entry);
   void send_batches(endpoint::EndpointCore& core, TimePoint now);
 

@@ -8,7 +8,7 @@ namespace {
 /// More than an operator sends after its last commit.
 constexpr std::uint64_t kMaxUnloggedCount = std::uint64_t{1} << 24U;
 
-/// Each link has its own log, so a crash may have lost the CommandRange of one that was left less
+/// If each link has its own log, a crash may have lost the CommandRange of one that was left less
 /// than an outcome's timeout and a commit ago. Extends `range` to that link's pending commands.
 void add_commands_of_recent_links(const TakeoverIndex& takeover, ResolvedRange& range) {
   constexpr std::chrono::seconds kMaxRecordDelay{6};
@@ -61,10 +61,10 @@ void CommandResolver::add_finding(const Finding& finding) {
 }
 
 void CommandResolver::add_unmatched_findings() {
-  for (auto [range, segment_index, connection] : log_index_.unmatched_commands) {
-    if (const auto start = log_index_.takeover_starts.find(segment_index);
-        !connection && start != log_index_.takeover_starts.end()) {
-      connection = log_index_.takeovers.at(start->second).connection;
+  for (auto [range, connection] : log_index_.unmatched_commands) {
+    if (const auto start = log_index_.find_takeover_start(range.first_sequence);
+        !connection && start) {
+      connection = log_index_.takeovers.at(*start).connection;
     }
     if (!connection) {
       continue;  // Nothing names the operator.

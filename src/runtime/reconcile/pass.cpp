@@ -100,12 +100,15 @@ void Pass::index_commands() {
       continue;
     }
     // A client's SendId is unique in its takeover, so its range applies to every segment of that.
-    SegmentRecords& takeover = takeovers[start->second];
-    takeover.connections.insert(segment.connections.begin(), segment.connections.end());
+    for (const SequenceNumber takeover_start : start->second) {
+      takeovers[takeover_start].connections.insert(segment.connections.begin(),
+                                                   segment.connections.end());
+    }
     for (const CommandRange& range : segment.commands) {
+      const auto takeover_start = log_index_.find_takeover_start(range.first_sequence);
       if (const auto id = decode_logged_send_id(range.first_logged_id);
-          id && id->client != DaemonSendId::kNoClient) {
-        takeover.commands.push_back(range);
+          takeover_start && id && id->client != DaemonSendId::kNoClient) {
+        takeovers[*takeover_start].commands.push_back(range);
       }
     }
   }

@@ -119,8 +119,10 @@ void add_command_segments(const SegmentIndex& log_index, PassPlan& plan) {
       }
       if (const auto start = log_index.takeover_starts.find(appearance.segment_index);
           window.sender == Role::robot && start != log_index.takeover_starts.end()) {
-        const auto& indexes = log_index.takeovers.at(start->second).segment_indexes;
-        plan.segment_indexes.insert(indexes.begin(), indexes.end());
+        for (const SequenceNumber takeover_start : start->second) {
+          const auto& indexes = log_index.takeovers.at(takeover_start).segment_indexes;
+          plan.segment_indexes.insert(indexes.begin(), indexes.end());
+        }
       }
     }
   }

@@ -21,6 +21,9 @@ void add_key_alias(SegmentIndex& log_index, const PublicKey& gateway_key,
   }
 }
 
+/// A CommandRange, and the connection that its record names, if the segment has that.
+using LoggedCommands = std::pair<CommandRange, std::optional<ConnectionKey>>;
+
 /// Adds the digest of one segment to a SegmentIndex.
 class SegmentIndexer {
  public:
@@ -31,7 +34,7 @@ class SegmentIndexer {
         digest_(digest) {}
 
   /// `command_ranges` are those of the previous segment, and are replaced with those of this one.
-  void add_digest(std::vector<CommandRange>& command_ranges) {
+  void add_digest(std::vector<LoggedCommands>& command_ranges) {
     add_writer();
     log_index_.input.refused_count += digest_.refused_count;
     for (const LogBatch& batch : digest_.batches) {
@@ -89,18 +92,18 @@ class SegmentIndexer {
     }
   }
 
-  /// All connections in a segment of an operator are with one gateway, so any names the two ends.
-  void add_refused_commands(std::span<const CommandRange> ranges) {
+  /// For a record without a connection, any of the segment's names the operator.
+  void add_refused_commands(std::span<const LoggedCommands> ranges) {
     if (cursors_.empty()) {
       return;
     }
-    for (const CommandRange& range : ranges) {
+    for (const auto& [range, connection] : ranges) {
       for (const auto& ids :
            digest_.refused_ids& make_send_id_interval(range.first_send_id, range.count)) {
         const SendId first_id = boost::icl::first(ids);
         const std::uint64_t offset = first_id - range.first_send_id;
         log_index_.refused_commands.emplace_back(
-            cursors_.begin()->second.key,
+            connection.value_or(cursors_.begin()->second.key),
             CommandRange{range.epoch, range.first_sequence + offset, first_id,
                          boost::icl::length(ids), range.first_logged_id + offset});
       }
@@ -110,12 +113,12 @@ class SegmentIndexer {
   }
 
   void add_unmatched_commands() {
-    const auto connection =
+    const auto any_connection =
         cursors_.empty() ? std::nullopt : std::optional{cursors_.begin()->second.key};
-    for (const CommandRange& range : command_ranges_) {
+    for (const auto& [range, connection] : command_ranges_) {
       if (!boost::icl::contains(digest_.sent_ids,
                                 make_send_id_interval(range.first_logged_id, range.count))) {
-        log_index_.unmatched_commands.push_back({range, segment_index_, connection});
+        log_index_.unmatched_commands.push_back({range, connection ? connection : any_connection});
       }
     }
   }
@@ -145,8 +148,9 @@ class SegmentIndexer {
   void add_event(const EventRecord& record) {
     const auto cursor = cursors_.find(record.connection_id);
     if (const auto range = decode_command_range(record)) {
-      command_ranges_.push_back(*range);
-      log_index_.takeover_starts.emplace(segment_index_, range->first_sequence);
+      command_ranges_.emplace_back(
+          *range, cursor != cursors_.end() ? std::optional{cursor->second.key} : std::nullopt);
+      log_index_.takeover_starts[segment_index_].insert(range->first_sequence);
     } else if (const auto relayed = decode_relayed_range(record); relayed && !cursors_.empty()) {
       const PublicKey& gateway_key = cursors_.begin()->second.key.gateway_key;
       log_index_.relay_segment_indexes[make_leg_key(gateway_key, relayed->source)].insert(
@@ -162,7 +166,7 @@ class SegmentIndexer {
   }
 
   void add_pending_commands(const PendingCommands& commands, WallTime time, const Cursor* cursor) {
-    log_index_.takeover_starts[segment_index_] = commands.takeover_start;
+    log_index_.takeover_starts[segment_index_].insert(commands.takeover_start);
     TakeoverIndex& takeover = log_index_.takeovers[commands.takeover_start];
     const bool is_latest =
         std::tie(commands.first_sequence, commands.count, time) >=
@@ -177,8 +181,12 @@ class SegmentIndexer {
     if (!cursors_.empty()) {
       const ConnectionKey& key = cursors_.begin()->second.key;
       log_index_.operator_keys.insert(key.robot_key);
-      auto& link = takeover.links[key.gateway_key];
-      link = std::max(link, {commands.first_sequence, time});
+      if (std::ranges::all_of(cursors_, [&](const auto& entry) {
+            return entry.second.key.gateway_key == key.gateway_key;
+          })) {
+        auto& link = takeover.links[key.gateway_key];
+        link = std::max(link, {commands.first_sequence, time});
+      }
     }
   }
 
@@ -202,18 +210,17 @@ class SegmentIndexer {
   const log::SegmentFile& file_;
   SegmentDigest& digest_;
   std::unordered_map<ConnectionId, Cursor> cursors_;
-  std::vector<CommandRange> command_ranges_;
+  std::vector<LoggedCommands> command_ranges_;
 };
 
 /// Until all takeovers are known, a segment's entry may be the number of any of its commands.
 void assign_takeovers(SegmentIndex& log_index) {
-  constexpr std::uint64_t kMaxCommandCount = std::uint64_t{1} << 32U;
-  for (const auto& [index, sequence] : std::exchange(log_index.takeover_starts, {})) {
-    const auto next = log_index.takeovers.upper_bound(sequence);
-    if (next != log_index.takeovers.begin() &&
-        sequence - std::prev(next)->first < kMaxCommandCount) {
-      log_index.takeover_starts[index] = std::prev(next)->first;
-      std::prev(next)->second.segment_indexes.push_back(index);
+  for (const auto& [index, sequences] : std::exchange(log_index.takeover_starts, {})) {
+    for (const SequenceNumber sequence : sequences) {
+      if (const auto start = log_index.find_takeover_start(sequence);
+          start && log_index.takeover_starts[index].insert(*start).second) {
+        log_index.takeovers.at(*start).segment_indexes.push_back(index);
+      }
     }
   }
 }
@@ -234,6 +241,14 @@ PublicKey SegmentIndex::get_canonical_key(PublicKey gateway_key) const {
     gateway_key = gateway_key_aliases.at(gateway_key);
   }
   return gateway_key;
+}
+
+std::optional<SequenceNumber> SegmentIndex::find_takeover_start(SequenceNumber command) const {
+  constexpr std::uint64_t kMaxCommandCount = std::uint64_t{1} << 32U;
+  const auto next = takeovers.upper_bound(command);
+  return next != takeovers.begin() && command - std::prev(next)->first < kMaxCommandCount
+             ? std::optional{std::prev(next)->first}
+             : std::nullopt;
 }
 
 SequenceNumber ConnectionIndex::find_logged_end(Role writer, Role sender) const {
@@ -264,7 +279,7 @@ Result<SegmentIndex> index_logs(std::span<const std::filesystem::path> paths) {
 SegmentIndex index_segments(std::vector<InputSegment> segments, SkippedInput skipped) {
   SegmentIndex log_index{.segments = std::move(segments), .input = {.skipped = std::move(skipped)}};
   link_segments(log_index.segments);
-  std::vector<CommandRange> command_ranges;
+  std::vector<LoggedCommands> command_ranges;
   std::vector<SegmentDigest> digests(std::min(log_index.segments.size(), kMaxDigestCount));
   for (std::size_t index = 0; index < log_index.segments.size(); ++index) {
     if (index % kMaxDigestCount == 0) {

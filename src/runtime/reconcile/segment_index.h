@@ -68,7 +68,8 @@ struct TakeoverIndex {
   std::optional<ConnectionKey> connection;  ///< Of the operator, if any such record has one.
   PendingCommands commands;
   WallTime time;
-  /// By the gateway of each link, the first command and the time of its own latest record.
+  /// Release 0.4.0 and earlier had a log per gateway. By that gateway, the first command and the
+  /// time of the log's latest record.
   std::map<PublicKey, std::pair<SequenceNumber, WallTime>> links;
   std::vector<std::size_t> segment_indexes;  ///< See SegmentIndex::takeover_starts.
 };
@@ -77,8 +78,7 @@ struct TakeoverIndex {
 /// that, or a failed commit has lost it.
 struct UnmatchedCommands {
   CommandRange range;
-  std::size_t segment_index = 0;
-  std::optional<ConnectionKey> connection;  ///< Any of that segment.
+  std::optional<ConnectionKey> connection;  ///< Its own, or any of that segment.
 };
 
 /// A connection and its sender.
@@ -118,14 +118,16 @@ struct SegmentIndex {
   std::map<DirectionKey, SendIdsByClient> client_send_ids;
   /// For a robot's connection, the gateway's segments with a RelayedRange of it.
   std::map<LegKey, std::set<std::size_t>> relay_segment_indexes;
-  /// By segment index, the takeover of which it has PendingCommands or a CommandRange.
-  std::map<std::size_t, SequenceNumber> takeover_starts;
+  /// By segment index, the takeovers of which it has PendingCommands or a CommandRange.
+  std::map<std::size_t, std::set<SequenceNumber>> takeover_starts;
   /// Maps a gateway's key to a lesser one, if one segment has both.
   std::map<PublicKey, PublicKey> gateway_key_aliases;
   InputSummary input;
 
   /// Returns the same key for a gateway's current and previous key, see `gateway_key_aliases`.
   [[nodiscard]] PublicKey get_canonical_key(PublicKey gateway_key) const;
+  /// Returns the key in `takeovers` of the one that has sent `command`.
+  [[nodiscard]] std::optional<SequenceNumber> find_takeover_start(SequenceNumber command) const;
 };
 
 [[nodiscard]] inline LegKey make_leg_key(const SegmentIndex& log_index, const ConnectionKey& key) {
