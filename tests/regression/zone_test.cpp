@@ -112,6 +112,20 @@ TEST(ZoneTest, RepeatedResponsesAndProbesCostNoKeyExchange) {
   EXPECT_GE(report.get_number("/events/0/next_500ms_on_time_ratio"), kPromisedRatio);
 }
 
+TEST(ZoneTest, SurvivorWithJustEnoughCapacityKeepsControlOfItsOwnRobots) {
+  const Report report = simulate_parts({R"(
+    duration_s = 1.9
+    warmup_s = 0
+    robots = 130
+    gateways = 2
+    gateway_capacity_pps = 24000
+    path = [{name = "a", delay_ms = [15, 30]}, {name = "b", delay_ms = [25, 45]}]
+    traffic = [{priority = "high", rate_pps = 20, size_bytes = 100},
+               {priority = "low", rate_pps = 120, burst = 6, size_bytes = 100}]
+    event = [{at_s = 1.2, gateway = 0, action = "kill"}])"});
+  EXPECT_GE(report.get_number("/bystanders/worst_100ms_on_time_ratio/control"), kPromisedRatio);
+}
+
 TEST(ZoneTest, HandshakesTakeTheProcessorOfALimitedGateway) {
   // Without their cost, the 100 handshakes would delay no datagram by over 0.02 ms.
   const Report report = simulate_parts({R"(

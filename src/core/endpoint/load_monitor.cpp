@@ -8,6 +8,8 @@ namespace mpdgram::endpoint {
 namespace {
 
 constexpr Duration kQueueCheckInterval = std::chrono::milliseconds{100};
+/// The queue in a surge. It leaves control traffic on a slow path enough of its lifetime.
+constexpr Duration kMaxSurgeDelay = LoadMonitor::kMaxQueueDelay / 2;
 constexpr int kMaxQueueGrowthRatio = 100;
 /// Fewer packets in an interval are not worth the system calls for HostCounters.
 constexpr std::size_t kMinBusyPacketCount = 16;
@@ -20,10 +22,14 @@ constexpr Duration get_max_delay(Importance importance) {
 
 bool LoadMonitor::admit_packet(TimePoint now, TimePoint arrival_time,
                                absl::FunctionRef<Importance()> get_importance) {
-  queue_delay_ = now - arrival_time;
+  const Duration previous_delay = std::exchange(queue_delay_, now - arrival_time);
+  if (queue_delay_ > kMaxSurgeDelay && queue_delay_ - previous_delay > kMaxSurgeDelay) {
+    has_stalled_ = true;
+  }
   if (queue_delay_ < kMaxQueueDelay / 2) {
     check_time_ = kNever;
     is_discarding_ = false;
+    has_stalled_ = false;
   } else if (queue_delay_ > kMaxQueueDelay && (check_time_ == kNever || now >= check_time_)) {
     // After a stall the queue shrinks by itself, and its datagrams may still be on time. But the
     // peers' retries can keep it long for seconds, so it must be short by the next check.
@@ -33,17 +39,25 @@ bool LoadMonitor::admit_packet(TimePoint now, TimePoint arrival_time,
     check_time_ = now + kQueueCheckInterval;
     checked_delay_ = queue_delay_;
   }
-  const auto is_within_limit = [this](Importance importance) {
-    return queue_delay_ <= get_max_delay(importance);
-  };
-  const bool is_admitted =
-      is_within_limit(Importance::ordinary) ||
-      (is_discarding_ ? is_within_limit(Importance::driven) && is_within_limit(get_importance())
-                      : !is_throttling_ || get_importance() != Importance::ordinary);
+  const bool is_admitted = !should_discard(now, get_importance);
   ++read_packet_count_;
   interval_.total_queue_delay += queue_delay_;
   interval_.admitted_count += is_admitted ? 1 : 0;
   return is_admitted;
+}
+
+bool LoadMonitor::should_discard(TimePoint now,
+                                 absl::FunctionRef<Importance()> get_importance) const {
+  if (queue_delay_ <= kMaxSurgeDelay) {
+    return false;
+  }
+  if (is_discarding_ && queue_delay_ > kMaxQueueDelay) {
+    return queue_delay_ > get_max_delay(Importance::driven) ||
+           queue_delay_ > get_max_delay(get_importance());
+  }
+  const bool is_too_long = (now < surge_end_time_ && !has_stalled_) ||
+                           (is_throttling_ && queue_delay_ > kMaxQueueDelay);
+  return is_too_long && get_importance() == Importance::ordinary;
 }
 
 void LoadMonitor::finish_read(TimePoint start_time, TimePoint now, bool has_backlog,

@@ -62,6 +62,10 @@ class LoadMonitor {
   /// discarded at once. That keeps it below the limit of the important ones.
   void set_throttling(bool is_throttling) { is_throttling_ = is_throttling; }
 
+  /// Reports that many robots are arriving at once. A queue that grows then does not shrink before
+  /// the peers have limits, so its ordinary packets are discarded early.
+  void handle_surge(TimePoint now) { surge_end_time_ = now + kSurgeDuration; }
+
   /// Returns true if the latest read left packets in the sockets that may be kBacklogDelay old.
   [[nodiscard]] bool has_backlog() const { return has_backlog_; }
   /// Returns the start of the latest read that emptied the sockets, or kNever before the first.
@@ -75,6 +79,8 @@ class LoadMonitor {
   [[nodiscard]] std::optional<LoadSample> poll_sample() { return std::exchange(sample_, {}); }
 
  private:
+  static constexpr Duration kSurgeDuration = std::chrono::milliseconds{300};
+
   struct Interval {
     TimePoint start = kNever;
     Duration initial_queue_delay{};
@@ -84,6 +90,8 @@ class LoadMonitor {
     std::size_t admitted_count = 0;
   };
 
+  [[nodiscard]] bool should_discard(TimePoint now,
+                                    absl::FunctionRef<Importance()> get_importance) const;
   void finish_interval(TimePoint now, absl::FunctionRef<HostCounters()> read_counters);
 
   Interval interval_;
@@ -98,6 +106,8 @@ class LoadMonitor {
   /// While the queue is too long: when to check next that it has shrunk from `checked_delay_`.
   TimePoint check_time_ = kNever;
   Duration checked_delay_{};
+  TimePoint surge_end_time_ = TimePoint::min();
+  bool has_stalled_ = false;  ///< Whether the current queue has appeared at once.
   bool is_discarding_ = false;
   bool is_throttling_ = false;
   bool has_backlog_ = false;

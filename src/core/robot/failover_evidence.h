@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/rate_limiter.h"
 #include "core/connection/connection.h"
@@ -18,6 +19,10 @@ class FailoverEvidence {
     /// The first rounds form a train, which has more than the required ones in case of loss.
     unsigned train_length = 0;
     Duration train_interval{};
+    /// A round is early if it was sent before the first answer arrived. A modem that buffers
+    /// through a gap releases such rounds together, and the silent gateway may answer them only
+    /// once, and later. So their answers count at this rate, and never add to the other rounds.
+    RateLimit early_answer_limit{.events_per_second = 800, .burst_size = 4};
   };
   /// Between the rounds after the train.
   static constexpr Duration kRoundInterval = std::chrono::milliseconds{20};
@@ -32,11 +37,16 @@ class FailoverEvidence {
   }
   /// Makes the next `length` rounds a train.
   void start_train(unsigned length) { train_end_ = sent_round_count_ + length; }
+  /// Returns how many rounds of the current train follow the latest round, or nothing after it.
+  [[nodiscard]] std::optional<unsigned> count_remaining_train_rounds() const {
+    return sent_round_count_ <= train_end_ ? std::optional{train_end_ - sent_round_count_}
+                                           : std::nullopt;
+  }
   [[nodiscard]] unsigned get_round_count() const { return sent_round_count_; }
 
   /// Records the candidate's answer to `round`, which was sent at `send_time`. Round 0 never
-  /// counts.
-  void add_answer(TimePoint now, unsigned round, TimePoint send_time) {
+  /// counts, and any other as `weight` rounds.
+  void add_answer(TimePoint now, unsigned round, TimePoint send_time, unsigned weight = 1) {
     if (!has_answer() || send_time > latest_answer_time_ + kMaxAnswerInterval) {
       first_answer_time_ = now;
       first_send_time_ = send_time;
@@ -44,9 +54,13 @@ class FailoverEvidence {
       early_answer_count_ = answer_count_ = 0;
     }
     const bool is_early = send_time < first_answer_time_;
-    if (round > latest_round_ && (!is_early || early_answers_.take_token(now, kEarlyAnswerLimit)) &&
-        ++(is_early ? early_answer_count_ : answer_count_) == schedule_.required_round_count) {
-      decisive_send_time_ = std::min(decisive_send_time_, send_time);
+    if (round > latest_round_ &&
+        (!is_early || early_answers_.take_token(now, schedule_.early_answer_limit))) {
+      unsigned& count = is_early ? early_answer_count_ : answer_count_;
+      count += weight;
+      if (count >= schedule_.required_round_count) {
+        decisive_send_time_ = std::min(decisive_send_time_, send_time);
+      }
     }
     latest_round_ = std::max(latest_round_, round);
     latest_answer_time_ = now;
@@ -66,11 +80,6 @@ class FailoverEvidence {
   [[nodiscard]] TimePoint get_decisive_send_time() const { return decisive_send_time_; }
 
  private:
-  /// A round is early if it was sent before the first answer arrived. A modem that buffers through
-  /// a gap releases such rounds together, and the silent gateway may answer them only once, and
-  /// later. So they count only if their answers are spread out, and never add to the other rounds.
-  static constexpr RateLimit kEarlyAnswerLimit{.events_per_second = 800, .burst_size = 4};
-
   Schedule schedule_;
   TimePoint first_answer_time_ = kNever;
   TimePoint first_send_time_;

@@ -236,7 +236,9 @@ bool GatewaySearch::handle_timeout(TimePoint now) {
       candidate.round_time = now + draw_round_interval(now, candidate);
     }
     if (const auto round = candidate.prober.poll_round(now)) {
-      candidate.attempt.start_probe_round(paths_, *round);
+      if (round->includes_candidate) {
+        candidate.attempt.start_probe_round(paths_, round->number);
+      }
       has_begun_evidence_round = true;
     }
   }
@@ -276,7 +278,9 @@ void GatewaySearch::update_cycles() {
 bool GatewaySearch::is_offer_target(PeerId gateway) const {
   switch (goal_.migration_offer->cause) {
     case wire::MoveCause::imbalance:
-      return gateways_.get_tier(gateway) <= gateways_.get_tier(*goal_.current_gateway);
+      // Only PlacementMonitor moves a robot nearer, so that its hold time applies.
+      return gateways_.get_tier(gateway) <= gateways_.get_tier(*goal_.current_gateway) &&
+             !gateways_.is_nearer(gateway, *goal_.current_gateway);
     case wire::MoveCause::distance:
       return gateways_.is_nearer(gateway, *goal_.current_gateway);
     default:

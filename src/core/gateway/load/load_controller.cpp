@@ -119,7 +119,7 @@ bool LoadController::has_long_queue(TimePoint now) const {
   const bool is_long = now < settling_end_time_
                            ? sample_.queue_delay >= endpoint::LoadMonitor::kMaxQueueDelay
                            : sample_.queue_delay * sample_.demand_ratio >= kLongQueueDelay;
-  return sample_.is_saturated && is_long;
+  return sample_.is_saturated && (is_long || sample_.has_discards);
 }
 
 bool LoadController::measure_rates() {

@@ -40,6 +40,9 @@ class LoadController {
     if (now - arrival_time >
         (handshake_budget_.is_overloaded(now) ? kMaxFloodDelay : kMaxBurstDelay)) {
       request_pacer_.handle_lag(now);
+      if (request_pacer_.get_queue_size() >= kMinSurgeRequestCount) {
+        monitor_.handle_surge(now);
+      }
     }
   }
   /// Returns true if the worker has no time even to demand a cookie for a new Request.
@@ -52,6 +55,7 @@ class LoadController {
   /// during a burst such as that of a failover.
   static constexpr Duration kMaxFloodDelay = std::chrono::milliseconds{5};
   static constexpr Duration kMaxBurstDelay = std::chrono::milliseconds{12};
+  static constexpr std::size_t kMinSurgeRequestCount = 16;
 
   /// A measurement of every peer's rate, which follows a sample.
   struct Sweep {
