@@ -34,6 +34,7 @@ set(MPDGRAM_PROGRAM_LAYERS
   src/runtime/settings
   src/runtime/program
   src/takeover
+  src/takeover/stream
   src/takeover/lease
   src/takeover/relay
   src/takeover/operator

@@ -175,8 +175,6 @@ void FrameSender::handle_event(Epoch epoch, const EventDetail& event) {
   if (std::holds_alternative<Connected>(event)) {
     epoch_ = epoch;
     is_watched_ = true;
-  } else if (const auto* change = std::get_if<LeaseChange>(&event)) {
-    is_leased_ = !change->operator_name.empty();
   }
   if (const auto* report = std::get_if<OutcomeReport>(&event)) {
     visit_sent_frames(
@@ -191,10 +189,9 @@ void FrameSender::handle_event(Epoch epoch, const EventDetail& event) {
     keyframes_.reset_backoff();
   } else if (const auto* readers = std::get_if<ReadChannels>(&event);
              readers != nullptr && epoch == epoch_) {
-    const bool was_watched = std::exchange(
-        is_watched_, std::ranges::binary_search(readers->channels, settings_.channel));
-    // During a lease, the event may announce a viewer whose own requests are refused.
-    if (is_watched_ && (!was_watched || is_leased_)) {
+    is_watched_ = std::ranges::binary_search(readers->channels, settings_.channel);
+    // The event may announce an observer or a viewer, which cannot send requests of its own.
+    if (is_watched_) {
       keyframes_.require_keyframe();
       keyframes_.reset_backoff();
     }

@@ -106,7 +106,6 @@ class FrameSender {
   std::uint64_t reference_number_ = 0;
   bool has_references_ = false;  ///< Whether the references of the next delta frame were accepted.
   bool is_watched_ = true;       ///< Until the daemon knows.
-  bool is_leased_ = false;
   bool has_input_ = false;
   Epoch epoch_ = 0;  ///< Of the latest Connected.
   std::optional<StallCause> stall_cause_;

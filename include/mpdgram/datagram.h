@@ -61,6 +61,9 @@ struct SendOptions {
   /// independent streams through one channel gives each a subchannel, and only those keep their
   /// order. It is not sent.
   std::uint16_t subchannel = 0;
+  /// For the daemons: each payload starts with a size byte and that many further bytes, at most 63,
+  /// which only a gateway's relay receives.
+  bool has_relay_header = false;
 };
 
 /// Returns the token of the datagram at `index` in a batch or range that starts with `first_token`.

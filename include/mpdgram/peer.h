@@ -17,6 +17,7 @@ enum class PeerRole : std::uint8_t {
   robot,
   operator_station,  ///< May take over robots.
   supervisor,        ///< An operator who may also preempt other operators.
+  observer,          ///< May read robots' channels and their drivers' commands, and never command.
 };
 
 /// The authenticated identity of the other end of a connection.

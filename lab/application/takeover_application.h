@@ -9,7 +9,7 @@
 #include "api/internal_endpoint.h"
 #include "lab/application/test_application.h"
 #include "takeover/lease/lease.h"
-#include "takeover/relay/relay_message.h"
+#include "takeover/relay/robot_directory.h"
 
 namespace mpdgram::application {
 
@@ -18,6 +18,7 @@ struct TakeoverProcess {
   scenario::ApplicationState application_state = scenario::ApplicationState::reading;
   /// By worker.
   std::vector<std::vector<takeover::RelayMessage>> relay_queues;
+  takeover::RobotDirectory directory;
 };
 
 /// `stored_grant` must outlive the processes of the robot's host.

@@ -29,6 +29,7 @@ class RelayedStreamChecker {
   struct Connection {
     bool is_open = true;
     SequenceNumber next_sequence = 0;
+    SequenceSet sequences;  ///< Those that were received or are in a gap.
   };
 
   [[nodiscard]] bool is_operator() const {
@@ -72,16 +73,18 @@ class RelayedStreamChecker {
 
   void check_detail(const history::GapRecord& record) {
     check_connection(record.connection.epoch, "a Gap");
-    check_numbers(record.connection.epoch, record.gap);
+    check_numbers(record.connection.epoch, record.gap, is_operator());
     record_notice();
   }
 
   void check_detail(const history::DeliveryRecord& record) {
     check_connection(record.connection.epoch, "a datagram");
-    check_numbers(record.connection.epoch, {record.sequence, 1});
-    if (is_operator() && record.connection.epoch < connections_.rbegin()->first) {
+    check_numbers(record.connection.epoch, {record.sequence, 1}, true);
+    if (record.connection.epoch <
+        (is_operator() ? connections_.rbegin()->first : delivered_epoch_)) {
       add_fault(Violation::out_of_order, "received from an older epoch");
     }
+    delivered_epoch_ = record.connection.epoch;
     const TakeoverHistory::Datagram* const datagram = history_.find_datagram(record.datagram);
     if (!record.is_intact || datagram == nullptr) {
       return;
@@ -119,12 +122,15 @@ class RelayedStreamChecker {
     }
   }
 
-  void check_numbers(Epoch epoch, const Gap& range) {
-    const SequenceNumber next_sequence =
-        std::exchange(connections_[epoch].next_sequence, range.first_sequence + range.count);
-    if (is_operator() && range.first_sequence < next_sequence) {
-      add_fault(Violation::out_of_order, "got a sequence number that does not increase");
+  /// A robot's endpoint may report a gap after the datagram that follows it.
+  void check_numbers(Epoch epoch, const Gap& range, bool must_increase) {
+    Connection& connection = connections_[epoch];
+    const SequenceNumber end = range.first_sequence + range.count;
+    if (connection.sequences.count_between(range.first_sequence, end) > 0 ||
+        (must_increase && range.first_sequence < std::exchange(connection.next_sequence, end))) {
+      add_fault(Violation::out_of_order, "got a sequence number that is used or does not increase");
     }
+    connection.sequences.add_range(range.first_sequence, range.count);
   }
 
   void record_notice() {
@@ -159,6 +165,7 @@ class RelayedStreamChecker {
   std::vector<StreamFault>& faults_;
   history::TrueTime time_{};
   std::map<Epoch, Connection> connections_;
+  Epoch delivered_epoch_ = 0;
   std::map<std::pair<history::ProcessId, ChannelId>, std::uint32_t> next_indices_;
   /// The batch of the latest datagram of each flow, and of each priority.
   std::map<std::uint32_t, BatchId> flow_batches_;

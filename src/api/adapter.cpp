@@ -171,7 +171,9 @@ class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCor
     get_core().set_operator_contact(contact);
     flush();
   }
-  [[nodiscard]] bool is_preparing_move() const override { return get_core().is_preparing_move(); }
+  [[nodiscard]] bool awaits_old_applications() const override {
+    return get_core().awaits_old_applications();
+  }
   void set_move_permitted(bool is_permitted) override {
     get_core().set_move_permitted(is_permitted);
     flush();
@@ -303,9 +305,10 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   [[nodiscard]] bool has_standby(PeerId robot) const override {
     return get_core().has_standby(robot);
   }
-  [[nodiscard]] bool may_have_previous_downlink(PeerId robot) const override {
-    return get_core().may_have_previous_downlink(robot);
+  [[nodiscard]] bool has_any_standby(PeerId robot) const override {
+    return get_core().has_any_standby(robot);
   }
+  std::set<PeerId> take_arrived_peers() override { return get_core().take_arrived_peers(); }
   [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {
     return get_core().find_robot(name);
   }

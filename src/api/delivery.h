@@ -18,6 +18,7 @@ struct Delivery {
   Priority priority = Priority::normal;
   bool starts_batch = true;
   bool ends_batch = true;
+  Payload relay_header;  ///< See TakenDatagram. It is valid as long as `payload`.
 
   /// Returns the options that preserve the age and the deadline over a further connection.
   [[nodiscard]] SendOptions get_relay_options(ChannelId relay_channel,
@@ -49,7 +50,7 @@ void process_endpoint(InternalEndpoint<Interface>& endpoint, DeliveryHandler han
     handle_delivery(Delivery{datagram.peer, datagram.epoch, datagram.sequence, datagram.channel,
                              now - datagram.age_bound, now + datagram.remaining_lifetime,
                              datagram.payload, Receipt{endpoint, taken->id}, datagram.priority,
-                             datagram.starts_batch, datagram.ends_batch});
+                             datagram.starts_batch, datagram.ends_batch, taken->relay_header});
   }
   poll_events();
 }

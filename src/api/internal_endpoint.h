@@ -68,7 +68,9 @@ class InternalRobot : public InternalEndpoint<Robot> {
   /// A robot with an operator moves only to a gateway that the operator has reached, if it can
   /// wait. It leaves a gateway for one at which its operator searches for it, if `contact` is lost.
   virtual void set_operator_contact(OperatorContact contact) = 0;
-  [[nodiscard]] virtual bool is_preparing_move() const = 0;
+  /// In a planned move, a robot with a relay delay receives from both gateways at once. Returns
+  /// true if a datagram of the old gateway's applications may then still follow.
+  [[nodiscard]] virtual bool awaits_old_applications() const = 0;
   /// While `is_permitted` is false, the preparation of a planned move lasts up to 3 s.
   virtual void set_move_permitted(bool is_permitted) = 0;
   /// Returns true if an accepted datagram has been neither transmitted nor refused.
@@ -115,8 +117,10 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
   /// Returns ConnectionStatistics::has_duplicate_peer of the current connection of `robot`.
   [[nodiscard]] virtual bool has_duplicate(PeerId robot) const = 0;
-  /// Returns false once `robot` has stated that it receives on no previous connection.
-  [[nodiscard]] virtual bool may_have_previous_downlink(PeerId robot) const = 0;
+  /// Returns true if `robot` has a standby connection here, whether or not it is about to move.
+  [[nodiscard]] virtual bool has_any_standby(PeerId robot) const = 0;
+  /// Returns the peers that have opened a standby connection, as each connection is at first.
+  [[nodiscard]] virtual std::set<PeerId> take_arrived_peers() = 0;
   /// Returns true once the last datagram of a robot that has moved away was taken or given up.
   [[nodiscard]] virtual bool has_left(PeerId robot) const = 0;
   /// Returns the robots that have moved away, and hold a channel for a slow application although

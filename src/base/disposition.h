@@ -56,6 +56,7 @@ struct DeliveryId {
 struct TakenDatagram {
   Datagram datagram;
   DeliveryId id;
+  Payload relay_header;  ///< With its size byte, or empty. See SendOptions::has_relay_header.
 };
 
 }  // namespace mpdgram

@@ -26,10 +26,7 @@ bool is_peer_name(std::string_view text) {
 }
 
 std::string get_qualified_name(const Peer& peer) {
-  if (peer.role == PeerRole::robot) {
-    return peer.name;
-  }
-  return (peer.role == PeerRole::supervisor ? "supervisor/" : "operator/") + peer.name;
+  return std::string{kRolePrefixes.at(static_cast<std::size_t>(peer.role))} + peer.name;
 }
 
 }  // namespace mpdgram

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <string>
 #include <string_view>
@@ -16,8 +17,12 @@ inline constexpr std::string_view kPeerNameSymbols = "._-+:@";
 /// name has no white space, control character, double quote, comma, slash or backslash.
 [[nodiscard]] bool is_peer_name(std::string_view text);
 
-/// Returns the name of a robot, "operator/NAME" or "supervisor/NAME", for logs and the status. It
-/// is unique among a gateway's peers, although a robot and an operator may have the same name.
+/// By PeerRole.
+inline constexpr std::array<std::string_view, 4> kRolePrefixes{"", "operator/", "supervisor/",
+                                                               "observer/"};
+
+/// Returns the peer's name after the prefix of its role, for logs and the status. It is unique
+/// among a gateway's peers, although a robot and an operator may have the same name.
 [[nodiscard]] std::string get_qualified_name(const Peer& peer);
 
 }  // namespace mpdgram

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "core/wire/base_schemas.h"
 #include "core/wire/field_codec.h"
 
 namespace mpdgram::takeover {
@@ -17,6 +16,30 @@ Result<ControlMessage, Unsupported> decode_control_message(Payload bytes) {
     message = tl::unexpected{Unsupported{wire::ByteReader{bytes}.read_varint(), *error}};
   }
   return message;
+}
+
+StreamId get_stream_id(std::string_view robot_name, InstanceId instance) {
+  // FNV-1a. The low bits of a random `instance` keep the result random, within 8 encoded bytes.
+  std::uint64_t hash = 0xcbf29ce484222325;
+  for (const char character : robot_name) {
+    hash = (hash ^ static_cast<std::uint8_t>(character)) * 0x100000001b3;
+  }
+  return StreamId{(hash ^ static_cast<std::uint64_t>(instance)) % (std::uint64_t{1} << 56U)};
+}
+
+EncodedMessage prepend_stream_header(const StreamHeader& header, Payload payload) {
+  const EncodedMessage fields = wire::encode_fields(header);
+  EncodedMessage bytes(1 + fields.size() + payload.size(), static_cast<std::byte>(fields.size()));
+  std::ranges::copy(payload, std::ranges::copy(fields, bytes.begin() + 1).out);
+  return bytes;
+}
+
+std::optional<StreamHeader> decode_stream_header(Payload relay_header) {
+  StreamHeader header;
+  if (relay_header.empty() || wire::decode_fields(relay_header.subspan(1), header)) {
+    return std::nullopt;
+  }
+  return header;
 }
 
 std::string describe_unsupported(const Unsupported& answer, std::string_view peer_name) {

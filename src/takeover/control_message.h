@@ -13,6 +13,7 @@
 
 #include "base/peer_name.h"
 #include "base/software_version.h"
+#include "core/wire/base_schemas.h"
 #include "core/wire/capabilities.h"
 #include "core/wire/fields.h"
 #include "mpdgram/events.h"
@@ -28,7 +29,7 @@ inline constexpr SendOptions kControlSendOptions{.channel = kControlChannel,
                                                  .priority = Priority::high,
                                                  .lifetime = std::chrono::milliseconds{500}};
 
-/// For RelayedGap and RelayedLoss. They multiply under overload, so they have their own subchannel,
+/// For RelayedLoss. It multiplies under overload, so it has its own subchannel,
 /// and that of the lease messages stays sparse.
 inline constexpr SendOptions kNoticeSendOptions{.channel = kControlChannel,
                                                 .priority = kControlSendOptions.priority,
@@ -46,14 +47,59 @@ inline constexpr SendOptions kNoticeSendOptions{.channel = kControlChannel,
 /// The send tokens from this one are the takeover's. The daemons' applications have lower ones.
 inline constexpr SendToken kFirstTakeoverToken = SendToken{3} << 62U;
 
-/// Returns the SendOptions::subchannel, on both legs, of an application's commands on `channel` and
-/// `subchannel`. They thus wait neither for other commands nor for control messages.
-[[nodiscard]] constexpr std::uint16_t get_command_subchannel(ChannelId channel,
-                                                             std::uint16_t subchannel = 0) {
-  return 1 + channel + kControlChannel * (subchannel % 256);
+/// Identifies the datagrams of a stream that keep their order. Each has its own subchannel of
+/// kControlChannel, so that it waits neither for other substreams nor for control messages.
+using SubstreamId = std::uint16_t;
+/// Subchannels that differ by a multiple of this are one substream.
+inline constexpr std::uint16_t kSubchannelCount = 256;
+
+[[nodiscard]] constexpr SubstreamId get_substream_id(ChannelId channel,
+                                                     std::uint16_t subchannel = 0) {
+  return 1 + channel + kControlChannel * (subchannel % kSubchannelCount);
 }
 
-/// A random identifier of one run of `mpdgram operator`.
+/// Bounds the sum of the indices of all substreams to 62 bits.
+inline constexpr std::uint64_t kMaxStreamIndex = std::uint64_t{1} << 46U;
+
+/// The position of an application datagram in its stream. Only the source writes it.
+struct StreamHeader {
+  ChannelId channel = 0;
+  std::uint16_t subchannel = 0;
+  std::uint64_t index = 0;  ///< Counts the datagrams of the substream from 0.
+  /// The predecessors below this index took another route, and may arrive later. The others have
+  /// arrived before this datagram, or are lost.
+  std::uint64_t awaited_end = 0;
+  bool starts_batch = true;
+  bool ends_batch = true;
+  Priority priority = Priority::normal;  ///< The application's, which an observer's leg may lower.
+  wire::UnknownFields unknown_fields;
+
+  [[nodiscard]] SubstreamId get_substream() const { return get_substream_id(channel, subchannel); }
+  [[nodiscard]] bool is_valid() const {
+    return channel != kControlChannel && index < kMaxStreamIndex && awaited_end <= index;
+  }
+  using Fields = wire::FieldList<
+      wire::Field<1, &StreamHeader::channel>, wire::Field<2, &StreamHeader::subchannel>,
+      wire::Field<3, &StreamHeader::index>, wire::Field<4, &StreamHeader::awaited_end>,
+      wire::Field<5, &StreamHeader::starts_batch>, wire::Field<6, &StreamHeader::ends_batch>,
+      wire::Field<7, &StreamHeader::priority>>;
+};
+
+/// Reveals the losses at the tail of a substream, and tells a new subscriber where it starts.
+struct SubstreamProgress {
+  SubstreamId substream = 0;
+  std::uint64_t expired_end = 0;      ///< The deadlines of all lower indices have passed.
+  std::uint32_t unexpired_count = 0;  ///< Of the datagrams from that index.
+  wire::UnknownFields unknown_fields;
+
+  [[nodiscard]] ChannelId get_channel() const { return (substream - 1) % kControlChannel; }
+  [[nodiscard]] bool is_valid() const { return substream > 0 && expired_end <= kMaxStreamIndex; }
+  using Fields = wire::FieldList<wire::Field<1, &SubstreamProgress::substream>,
+                                 wire::Field<2, &SubstreamProgress::expired_end>,
+                                 wire::Field<3, &SubstreamProgress::unexpired_count>>;
+};
+
+/// A random identifier of one takeover of one robot.
 enum class SessionId : std::uint64_t {};
 
 /// Returns the sequence number that outcomes and logs have for a command. Sessions are random, so
@@ -102,24 +148,21 @@ struct OperatorState {
   std::uint64_t expired_command_count = 0;
   /// The oldest connection of the robot whose end the operator has not learned, or 0.
   Epoch robot_epoch = 0;
-  std::uint32_t reader_version = 0;  ///< Counts the additions to the read channels.
+  /// An observer increments it for a new reader, and whenever a reader needs a keyframe.
+  std::uint32_t reader_version = 0;
   bool has_queued_commands = false;  ///< The request may have passed the end of a batch.
   bool is_searching = false;  ///< The operator has lost the robot's gateway, and not all others.
-  /// Answers LeaseStatus::awaits_readiness: no long batch is on its way, and none will follow.
-  bool is_ready_for_move = false;
-  bool has_exempt_channels = true;  ///< False if the robot's latest status has named none.
+  std::vector<SubstreamProgress> progress;  ///< Of the commands.
   wire::UnknownFields unknown_fields;
 
-  using Fields = wire::FieldList<wire::Field<1, &OperatorState::expired_command_count>,
-                                 wire::Field<2, &OperatorState::robot_epoch>,
-                                 wire::Field<3, &OperatorState::reader_version>,
-                                 wire::Field<4, &OperatorState::has_queued_commands>,
-                                 wire::Field<5, &OperatorState::is_searching>,
-                                 wire::Field<6, &OperatorState::is_ready_for_move>,
-                                 wire::Field<7, &OperatorState::has_exempt_channels>>;
+  using Fields = wire::FieldList<
+      wire::Field<1, &OperatorState::expired_command_count>,
+      wire::Field<2, &OperatorState::robot_epoch>, wire::Field<3, &OperatorState::reader_version>,
+      wire::Field<4, &OperatorState::has_queued_commands>,
+      wire::Field<5, &OperatorState::is_searching>, wire::Field<8, &OperatorState::progress>>;
 };
 
-/// Idempotent, and repeated by the operator.
+/// An operator's subscription to one robot. It is idempotent, and repeated.
 struct LeaseRequest {
   SessionId session{};
   LeaseAction action = LeaseAction::query;
@@ -129,9 +172,7 @@ struct LeaseRequest {
   bool is_supervisor = false;       ///< Set by the gateway.
   std::uint64_t command_count = 0;  ///< The commands that the session has accepted.
   bool is_command_route = false;    ///< Further commands may follow through this gateway.
-  /// Asks for a BarrierAnswer. Such a request has overtaken none of the `command_count` commands.
-  bool is_barrier = false;
-  Milliseconds operator_rtt{};  ///< The round-trip time between the operator and this gateway.
+  Milliseconds operator_rtt{};      ///< The round-trip time between the operator and this gateway.
   TakeoverHealth health;
   SendRate operator_rate;  ///< Set by the gateway to its send rate towards the operator.
   /// To a gateway, the robot's name. To a robot, the operator's, as authenticated by the gateway.
@@ -141,6 +182,9 @@ struct LeaseRequest {
   Milliseconds gateway_age{};  ///< Set by the gateway to the request's age bound there.
   OperatorState state;
   wire::Capabilities capabilities = wire::get_own_capabilities();  ///< The operator's.
+  bool is_observing = false;  ///< It reads `read_channels` also while it does not hold the lease.
+  std::vector<ChannelId> command_channels;   ///< On which an observer reads the holder's commands.
+  std::vector<ChannelId> observed_channels;  ///< Set by the gateway to those of all its observers.
   wire::UnknownFields unknown_fields;
 
   [[nodiscard]] bool is_valid() const { return name.empty() || is_peer_name(name); }
@@ -148,11 +192,13 @@ struct LeaseRequest {
       wire::Field<1, &LeaseRequest::session>, wire::Field<2, &LeaseRequest::action>,
       wire::Field<3, &LeaseRequest::instance>, wire::Field<4, &LeaseRequest::term>,
       wire::Field<5, &LeaseRequest::is_supervisor>, wire::Field<6, &LeaseRequest::command_count>,
-      wire::Field<7, &LeaseRequest::is_command_route>, wire::Field<8, &LeaseRequest::is_barrier>,
-      wire::Field<9, &LeaseRequest::operator_rtt>, wire::Field<10, &LeaseRequest::health>,
-      wire::Field<11, &LeaseRequest::operator_rate>, wire::Field<12, &LeaseRequest::name>,
-      wire::Field<13, &LeaseRequest::read_channels>, wire::Field<14, &LeaseRequest::gateway_age>,
-      wire::Field<15, &LeaseRequest::state>, wire::Field<16, &LeaseRequest::capabilities>>;
+      wire::Field<7, &LeaseRequest::is_command_route>, wire::Field<9, &LeaseRequest::operator_rtt>,
+      wire::Field<10, &LeaseRequest::health>, wire::Field<11, &LeaseRequest::operator_rate>,
+      wire::Field<12, &LeaseRequest::name>, wire::Field<13, &LeaseRequest::read_channels>,
+      wire::Field<14, &LeaseRequest::gateway_age>, wire::Field<15, &LeaseRequest::state>,
+      wire::Field<16, &LeaseRequest::capabilities>, wire::Field<17, &LeaseRequest::is_observing>,
+      wire::Field<18, &LeaseRequest::command_channels>,
+      wire::Field<19, &LeaseRequest::observed_channels>>;
 };
 
 enum class LeaseEndReason : std::uint8_t { unknown, released, expired, preempted };
@@ -160,16 +206,16 @@ constexpr wire::EnumRange<LeaseEndReason> get_enum_range(LeaseEndReason /*value*
   return {.last = LeaseEndReason::preempted, .fallback = LeaseEndReason::unknown};
 }
 
-/// A robot's answer to every LeaseRequest. It also starts each connection of a leased robot.
-/// It describes the latest grant, even if that has ended.
+/// A robot's answer to every LeaseRequest. It also starts each connection of a leased or observed
+/// robot. It describes the latest grant, even if that has ended.
 struct LeaseStatus {
   [[nodiscard]] bool is_held() const { return remaining_time.count() > 0; }
 
   RobotIdentity identity;
   /// A robot with the same key has just displaced this one from a gateway.
   bool has_duplicate = false;
-  /// In a planned move, the connection that the robot is leaving. Otherwise 0.
-  Epoch previous_epoch = 0;
+  /// The connection from which only planned moves have led to the current one.
+  Epoch first_epoch = 0;
   std::uint32_t term = 0;  ///< How many times the instance has granted the lease.
   SessionId session{};     ///< 0 after a release, and for every other session.
   Milliseconds remaining_time{};
@@ -184,11 +230,13 @@ struct LeaseStatus {
   /// What the robot's leg has added to the latest request's age bound. The gateway adds the
   /// `gateway_age` of each recipient's request.
   Milliseconds request_age{};
-  /// Set by the gateway to that of the recipient's latest request.
-  std::uint32_t reader_version = 0;
-  /// The robot prepares a planned move, in which a datagram on an exempt channel could not wait
-  /// for a long batch of commands.
-  bool awaits_readiness = false;
+  /// The channels whose datagrams have a StreamHeader because a gateway has observers of them.
+  std::vector<ChannelId> observed_channels;
+  std::vector<SubstreamProgress> progress;  ///< Of the robot's datagrams.
+  /// Set by the gateway, for an observer of commands, to that of the holder's latest request.
+  std::vector<SubstreamProgress> command_progress;
+  /// By how much the sequence numbers that the applications see are ahead of the connection's.
+  std::uint32_t sequence_excess = 0;
   wire::Capabilities capabilities = wire::get_own_capabilities();  ///< The robot's.
   /// How many times the lease has ended in this instance. Its holder may renew it after an expiry.
   std::uint32_t end_count = 0;
@@ -200,75 +248,60 @@ struct LeaseStatus {
   }
   using Fields = wire::FieldList<
       wire::Field<1, &LeaseStatus::identity>, wire::Field<2, &LeaseStatus::has_duplicate>,
-      wire::Field<3, &LeaseStatus::previous_epoch>, wire::Field<4, &LeaseStatus::term>,
-      wire::Field<5, &LeaseStatus::session>, wire::Field<6, &LeaseStatus::remaining_time>,
-      wire::Field<7, &LeaseStatus::is_supervisor>,
+      wire::Field<4, &LeaseStatus::term>, wire::Field<5, &LeaseStatus::session>,
+      wire::Field<6, &LeaseStatus::remaining_time>, wire::Field<7, &LeaseStatus::is_supervisor>,
       wire::Field<8, &LeaseStatus::missed_command_count>,
       wire::Field<9, &LeaseStatus::uplink_lifetime>, wire::Field<10, &LeaseStatus::operator_name>,
       wire::Field<11, &LeaseStatus::exempt_channels>, wire::Field<12, &LeaseStatus::request_age>,
-      wire::Field<13, &LeaseStatus::reader_version>,
-      wire::Field<14, &LeaseStatus::awaits_readiness>, wire::Field<15, &LeaseStatus::capabilities>,
-      wire::Field<16, &LeaseStatus::end_count>, wire::Field<17, &LeaseStatus::end_reason>>;
+      wire::Field<13, &LeaseStatus::observed_channels>, wire::Field<15, &LeaseStatus::capabilities>,
+      wire::Field<16, &LeaseStatus::end_count>, wire::Field<17, &LeaseStatus::end_reason>,
+      wire::Field<18, &LeaseStatus::first_epoch>, wire::Field<19, &LeaseStatus::progress>,
+      wire::Field<20, &LeaseStatus::command_progress>,
+      wire::Field<21, &LeaseStatus::sequence_excess>>;
 };
 
-/// Rounded down, and limited to its maximum.
-using CommandInterval = std::chrono::duration<std::uint8_t, std::milli>;
-
-/// An application datagram from an operator, through a gateway, to a robot.
+/// An application datagram from an operator, through a gateway, to a robot. A session is a stream.
 struct Command {
   SessionId session{};
-  std::uint64_t number = 0;  ///< Counts the session's commands from 0.
-  ChannelId channel = 0;
+  std::uint64_t number = 0;  ///< Counts the session's commands from 0, for outcomes and logs.
+  StreamHeader header;
   Payload payload;
-  std::uint16_t subchannel = 0;
-  /// One more than the number of the previous command with the same get_command_subchannel, or 0.
-  std::uint64_t predecessor_end = 0;
-  bool starts_batch = true;
-  bool ends_batch = true;
-  /// The time between the acceptance of the predecessor and of this command.
-  CommandInterval interval{};
   wire::UnknownFields unknown_fields;
 
   [[nodiscard]] bool is_valid() const { return payload.size() <= kMaxMessageSize; }
   using Fields =
       wire::FieldList<wire::Field<1, &Command::session>, wire::Field<2, &Command::number>,
-                      wire::Field<3, &Command::channel>, wire::Field<4, &Command::payload>,
-                      wire::Field<5, &Command::subchannel>,
-                      wire::Field<6, &Command::predecessor_end>,
-                      wire::Field<7, &Command::starts_batch>, wire::Field<8, &Command::ends_batch>,
-                      wire::Field<9, &Command::interval>>;
+                      wire::Field<3, &Command::header>, wire::Field<4, &Command::payload>>;
 };
 
-/// The robot's stream has one order, so a long message would delay all that follows it. It leaves a
-/// placeholder there instead, and follows in the background.
-enum class RelayedPart : std::uint8_t { datagram, placeholder, deferred };
-constexpr wire::EnumRange<RelayedPart> get_enum_range(RelayedPart /*value*/) {
-  return {.last = RelayedPart::deferred};
-}
+/// Identifies one process of one robot. A gateway derives it, so no robot can use another's.
+enum class StreamId : std::uint64_t {};
+[[nodiscard]] StreamId get_stream_id(std::string_view robot_name, InstanceId instance);
 
-/// A robot's datagram, from a gateway to an operator.
+/// An application datagram of a robot or of its driver, from a gateway to a subscriber. All
+/// subscribers get the same bytes. The robot sends `header` as the datagram's relay header.
 struct RelayedDatagram {
-  Epoch epoch = 0;
-  SequenceNumber sequence = 0;
-  /// How many earlier datagrams of the connection were on channels that the operator does not
-  /// read, modulo 2^32. They are no losses.
-  std::uint32_t skipped_count = 0;
-  ChannelId channel = 0;
-  Priority priority = Priority::normal;
+  StreamId stream{};
+  StreamHeader header;
   Payload payload;
-  RelayedPart part = RelayedPart::datagram;
-  bool starts_batch = true;
-  bool ends_batch = true;
-  /// A placeholder stands for this many consecutive datagrams of one batch.
-  std::uint16_t count = 1;
+  /// For a command, one more than the LeaseStatus::term of its grant. Otherwise 0.
+  std::uint64_t command_term = 0;
 
   [[nodiscard]] bool is_valid() const { return payload.size() <= kMaxMessageSize; }
   using Fields = wire::FieldList<
-      wire::Field<1, &RelayedDatagram::epoch>, wire::Field<2, &RelayedDatagram::sequence>,
-      wire::Field<3, &RelayedDatagram::skipped_count>, wire::Field<4, &RelayedDatagram::channel>,
-      wire::Field<5, &RelayedDatagram::priority>, wire::Field<6, &RelayedDatagram::payload>,
-      wire::Field<7, &RelayedDatagram::part>, wire::Field<8, &RelayedDatagram::starts_batch>,
-      wire::Field<9, &RelayedDatagram::ends_batch>, wire::Field<10, &RelayedDatagram::count>>;
+      wire::Field<1, &RelayedDatagram::stream>, wire::Field<2, &RelayedDatagram::header>,
+      wire::Field<3, &RelayedDatagram::payload>, wire::Field<4, &RelayedDatagram::command_term>>;
+};
+
+/// A robot's control message, from a gateway to an operator.
+struct RelayedMessage {
+  Epoch epoch = 0;  ///< Of the robot's connection.
+  Payload message;
+  std::string_view robot_name;
+
+  using Fields = wire::FieldList<wire::Field<1, &RelayedMessage::epoch>,
+                                 wire::Field<2, &RelayedMessage::message>,
+                                 wire::Field<3, &RelayedMessage::robot_name>>;
 };
 
 /// Tells an operator that the robot's connection to this gateway has ended, or that no datagram of
@@ -276,21 +309,21 @@ struct RelayedDatagram {
 struct RelayedReset {
   Epoch epoch = 0;
   Reset reset;
-  /// The `sequence` and the `skipped_count` that a further RelayedDatagram would have.
-  SequenceNumber end_sequence = 0;
-  std::uint32_t skipped_count = 0;
+  std::string_view robot_name;
 
   using Fields =
       wire::FieldList<wire::Field<1, &RelayedReset::epoch>, wire::Field<2, &RelayedReset::reset>,
-                      wire::Field<3, &RelayedReset::end_sequence>,
-                      wire::Field<4, &RelayedReset::skipped_count>>;
+                      wire::Field<3, &RelayedReset::robot_name>>;
 };
 
 /// What a gateway did with a LeaseRequest, in the order of the request's progress.
 enum class RequestProgress : std::uint8_t {
   not_operator,
   unknown_robot,
-  standby,
+  not_permitted,  ///< The sender may not observe the robot, or may do nothing else.
+  elsewhere,      ///< The robot is not here, and the request is parked until it arrives.
+  idle_standby,   ///< The robot has a standby connection here, or has just connected.
+  standby,        ///< The robot is about to move here, because its gateway is silent.
   robot_silent,
   forwarded
 };
@@ -298,21 +331,16 @@ constexpr wire::EnumRange<RequestProgress> get_enum_range(RequestProgress /*valu
   return {.last = RequestProgress::forwarded};
 }
 
-/// A gateway's answer to a LeaseRequest. The holder gets only `standby`, and none is sent for a
-/// known robot that is elsewhere.
+/// A gateway's answer to a LeaseRequest. The
+/// robot's status is the only answer to the holder, and to an observer's repeated request.
 struct GatewayAnswer {
   RequestProgress progress = RequestProgress::forwarded;
   bool is_supervisor = false;  ///< The role of the request's sender.
+  std::string_view robot_name;
 
   using Fields = wire::FieldList<wire::Field<1, &GatewayAnswer::progress>,
-                                 wire::Field<2, &GatewayAnswer::is_supervisor>>;
-};
-
-/// Tells a robot that its gateway did not receive or could not forward datagrams of the lease's
-/// holder. The robot would find that from the commands' numbers, but this gives the gap a
-/// sequence number before the next command.
-struct RelayedGap {
-  using Fields = wire::FieldList<>;
+                                 wire::Field<2, &GatewayAnswer::is_supervisor>,
+                                 wire::Field<3, &GatewayAnswer::robot_name>>;
 };
 
 /// Tells an operator of datagrams that a gateway or the robot has refused or discarded. With
@@ -339,18 +367,15 @@ struct RelayedLoss {
                                  wire::Field<3, &RelayedLoss::count>>;
 };
 
-/// Answers a barrier: the gateway has transmitted or dropped all that it has
-/// received of the first `command_count` commands.
-struct BarrierAnswer {
-  std::uint64_t command_count = 0;
-
-  using Fields = wire::FieldList<wire::Field<1, &BarrierAnswer::command_count>>;
+/// From a gateway to a robot. It only takes a sequence number. See LeaseStatus::sequence_excess.
+struct Padding {
+  using Fields = wire::FieldList<>;
 };
 
 /// The index of the alternative is the message's type: append new types at the end.
 using ControlMessage =
-    std::variant<Unsupported, LeaseRequest, LeaseStatus, Command, RelayedDatagram, RelayedReset,
-                 GatewayAnswer, RelayedGap, DropReport, RelayedLoss, BarrierAnswer>;
+    std::variant<Unsupported, LeaseRequest, LeaseStatus, Command, RelayedMessage, RelayedReset,
+                 GatewayAnswer, RelayedDatagram, DropReport, RelayedLoss, Padding>;
 
 using EncodedMessage = std::vector<std::byte>;
 
@@ -365,6 +390,10 @@ template <typename Message>
   const Message* const match = message ? std::get_if<Message>(&*message) : nullptr;
   return match != nullptr ? std::optional{*match} : std::nullopt;
 }
+
+/// Returns `header` as a relay header, followed by `payload`. See SendOptions::has_relay_header.
+[[nodiscard]] EncodedMessage prepend_stream_header(const StreamHeader& header, Payload payload);
+[[nodiscard]] std::optional<StreamHeader> decode_stream_header(Payload relay_header);
 
 /// Returns the cause and the remedy of an `answer` from the peer `peer_name`.
 [[nodiscard]] std::string describe_unsupported(const Unsupported& answer,

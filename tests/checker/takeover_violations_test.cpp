@@ -33,7 +33,8 @@ class TakeoverViolationsTest : public HistoryFixture {
   std::uint32_t send_command(history::ProcessId driver, history::TrueTime time) {
     sender = driver;
     const std::uint32_t index = offer_batch(time);
-    receive_datagram(index, time + 50ms);
+    add_record(receiver, time + 50ms,
+               history::DeliveryRecord{connection, next_sequence++, 0s, true, {sender, 0, index}});
     return index;
   }
   void add_outcome(std::uint32_t index, Outcome outcome) {
@@ -53,6 +54,8 @@ class TakeoverViolationsTest : public HistoryFixture {
     }
     return names;
   }
+
+  std::uint64_t next_sequence = 0;
 };
 
 TEST_F(TakeoverViolationsTest, AcceptsPreemptionAndHandOverAfterExpiry) {

@@ -136,9 +136,11 @@ def test_takeover_survives_move_to_another_gateway(link, start_operator, signal_
         alice.console, "datagram", lambda: link.client.send_datagram(b"video", link.robot_address)
     )
     assert (record.name, record.payload) == ("r1", b"video")
-    assert record.epoch > first_epoch
     records = [parse_record(data) for data in alice.console.history]
-    assert ("reset", first_epoch) in [(record.type, record.epoch) for record in records]
+    has_reset = ("reset", first_epoch) in [(record.type, record.epoch) for record in records]
+    # A planned move keeps the epoch, unless a stall of the host makes it a failover.
+    assert has_reset == (record.epoch > first_epoch)
+    assert has_reset or signal_number == signal.SIGTERM
     assert link.robot.read_log().count("acquired the lease") == 1
 
 

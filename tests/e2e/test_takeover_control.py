@@ -124,20 +124,6 @@ def test_driven_robot_learns_of_reader_beside_clients_of_all_channels(fleet: Fle
                            "the new reader is announced")
 
 
-def test_planned_move_is_marked_for_holder_and_waiting_operator(fleet, clients):
-    takeover = Takeover(fleet, 2)
-    operators = []
-    for name in ("alice", "bob"):
-        operators.append(clients.attach_client(takeover.start_operator(name)))
-        clients.wait_until(lambda: operators[-1].get_events(mpdgram.LeaseChange), "a lease")
-
-    takeover.link.gateway.stop(signal.SIGTERM)
-
-    for operator in operators:
-        reset, = clients.wait_until(lambda: operator.get_events(mpdgram.Reset), "a reset")
-        assert reset.is_planned_move
-
-
 @pytest.mark.parametrize("signal_number, is_stopped", [(signal.SIGTERM, False),
                                                        (signal.SIGKILL, True)])
 def test_documented_handler_stops_motors_only_for_failure(fleet, clients, signal_number,

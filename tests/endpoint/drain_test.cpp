@@ -33,22 +33,6 @@ TEST(DrainTest, RobotConnectsElsewhereBeforeItLeaves) {
   EXPECT_EQ(counters.unknown, 0U);
 }
 
-TEST(DrainTest, OnlyPlannedMoveAnnouncesPreviousDownlink) {
-  TestFleet fleet{{.gateway_count = 2}};
-  fleet.start_all();
-  const std::size_t old_index = fleet.robots[0].get_gateway_index();
-  EXPECT_FALSE(fleet.gateways[old_index].get_core().may_have_previous_downlink(PeerId{0}));
-
-  close_gateway(fleet, old_index);
-  TestGateway& new_gateway = fleet.gateways[1 - old_index];
-  for (int count = 0; count < 2000 && new_gateway.find_events<Connected>().empty(); ++count) {
-    fleet.run_for(1ms);
-  }
-  EXPECT_TRUE(new_gateway.get_core().may_have_previous_downlink(PeerId{0}));
-  fleet.run_for(2s);
-  EXPECT_FALSE(new_gateway.get_core().may_have_previous_downlink(PeerId{0}));
-}
-
 TEST(DrainTest, OldConnectionIsResetWithinOneSecondIfItsGatewayStallsDuringTheMove) {
   TestFleet fleet{{.gateway_count = 2}};
   const TestRobot& robot = fleet.robots[0];

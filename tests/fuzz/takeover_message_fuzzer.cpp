@@ -8,6 +8,7 @@
 #include "takeover/offline_robot.h"
 #include "takeover/operator/takeover_client.h"
 #include "takeover/relay/relay.h"
+#include "takeover/relay/robot_directory.h"
 
 namespace mpdgram::takeover {
 namespace {
@@ -62,6 +63,7 @@ class Harness final : WorkerBus {
       require(!relay_.handle_delivery(get_peers()[target].role, delivery));
     } else if (target == 3) {
       delivery.channel = argument;
+      delivery.relay_header = bytes;
       (void)relay_.handle_delivery(PeerRole::robot, delivery);
     } else if (target == 4) {
       server_.handle_delivery(delivery);
@@ -98,8 +100,11 @@ class Harness final : WorkerBus {
   }
 
   [[nodiscard]] std::size_t get_worker_index() const override { return 0; }
-  [[nodiscard]] std::size_t get_worker_count() const override { return 1; }
-  [[nodiscard]] bool post_message(std::size_t worker_index, const RelayMessage& message) override {
+  void access_directory(const std::function<void(RobotDirectory&)>& operation) override {
+    operation(directory_);
+  }
+  [[nodiscard]] bool post_message(std::size_t worker_index, const RelayMessage& message,
+                                  std::size_t /*capacity*/) override {
     require(worker_index == 0);
     messages_.push_back(message);
     return true;
@@ -109,6 +114,7 @@ class Harness final : WorkerBus {
   Epoch epoch_ = 1;
   SequenceNumber sequence_ = 0;
   std::vector<RelayMessage> messages_;
+  RobotDirectory directory_;
   SeededRandomSource random_{1};
   OfflineRobot robot_{now_};
   OfflineStation station_{now_};

@@ -73,16 +73,21 @@ event = [{at_s = 4, operator = "sue", action = "drain"}])");
       gaps.push_back(line);
     }
   }
-  ASSERT_EQ(gaps.size(), 1U) << testing::PrintToString(gaps);
-  EXPECT_NE(gaps[0].find("operator 2"), std::string::npos);
-  EXPECT_GT(std::stoi(gaps[0].substr(gaps[0].rfind('=') + 1)), 150) << gaps[0];
+  int missed_count = 0;
+  for (const std::string& gap : gaps) {
+    EXPECT_NE(gap.find("operator 2"), std::string::npos) << gap;
+    EXPECT_LT(std::stod(gap), 4.2) << gap;
+    EXPECT_GT(std::stod(gap), 4.0) << gap;
+    missed_count += std::stoi(gap.substr(gap.rfind('=') + 1));
+  }
+  EXPECT_GT(missed_count, 150);
 }
 
-TEST(PreemptionTest, GapOfWaitingOperatorIncludesChannelsThatHolderDoesNotRead) {
+TEST(PreemptionTest, GapOfWaitingOperatorOmitsChannelsThatItDoesNotRead) {
   std::stringstream listing = list_history(R"(duration_s = 6
 path = [{name = "lte", delay_ms = 10}]
 operator = [{name = "alice", delay_ms = 5}, {name = "bob", delay_ms = 5, start_s = 2}]
-traffic = [{peer = "gateway", rate_pps = 100}]
+traffic = [{peer = "gateway", rate_pps = 1000, size_bytes = 100}, {peer = "operator", rate_pps = 100}]
 event = [{at_s = 4, operator = "alice", action = "drain"}])");
   int missed_count = 0;
   for (std::string line; std::getline(listing, line);) {
@@ -91,6 +96,7 @@ event = [{at_s = 4, operator = "alice", action = "drain"}])");
     }
   }
   EXPECT_GT(missed_count, 150);
+  EXPECT_LT(missed_count, 400);
 }
 
 TEST(PreemptionTest, CopyOfRequestDisplacesNoLongCommand) {

@@ -142,6 +142,10 @@ TEST(SearchSeedTest, RevokedGatewayDeliversItsReorderBuffer) {
   expect_no_failures_with_operators({8'101'146});
 }
 
+TEST(SearchSeedTest, HeldCommandDoesNotComeInsideBatchOfGateway) {
+  expect_no_failures_with_operators({770'331});
+}
+
 TEST(SearchSeedTest, BatchesWithOneOfferTimeAreDistinct) {
   expect_no_failures_with_operators({2'002'250});
 }
@@ -200,8 +204,12 @@ TEST(SearchSeedTest, NothingIsLostShortlyAfterPlannedMove) {
 }
 
 TEST(SearchSeedTest, NothingIsLostAfterPlannedMoveOnTwoPathsWithLittleSlack) {
+  expect_no_failures_with_operators({74'000'368, 74'001'732, 74'002'176, 74'002'360});
+}
+
+TEST(SearchSeedTest, NothingIsLostInPlannedMoveWithJitter) {
   std::string failures;
-  for (const std::uint64_t seed : {74'000'368, 74'001'732, 74'002'176, 74'002'360}) {
+  for (const std::uint64_t seed : {1'000'368, 1'001'632, 1'002'452}) {
     failures += find_failure_with_operators(seed);
   }
   expect_known_issue("A datagram can be lost shortly after a planned move", failures.empty(),

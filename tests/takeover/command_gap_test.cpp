@@ -19,7 +19,7 @@ class CommandGapTest : public testing::Test {
 
   EncodedMessage send_command() {
     const Payload payload = to_payload("drive");
-    EncodedMessage command = tracker.encode_commands(now, {&payload, 1}, {}).front();
+    EncodedMessage command = tracker.encode_commands(link, {&payload, 1}, {}).front();
     tracker.add_commands(link, tracker.get_command_count(), 1, {});
     return command;
   }
@@ -28,7 +28,7 @@ class CommandGapTest : public testing::Test {
         {{}, 1, next_sequence++, kControlChannel, now - kAgeBound, now + 50ms, message});
   }
   void receive_gap() { server.handle_event({{}, 1, Gap{next_sequence++, 1}}); }
-  /// Lets the robot receive a request, whose sequence number a pending gap takes.
+  /// Lets the robot receive a request, and returns the number of Gap events so far.
   [[nodiscard]] std::ptrdiff_t count_gaps_after_request() {
     receive_message(encode_control_message(
         LeaseRequest{.session = kHolderSession, .action = LeaseAction::renew, .name = "alice"}));
@@ -71,7 +71,7 @@ TEST_F(CommandGapTest, LogsNoGapForCommandsThatPreviousProcessMayHaveGot) {
   EXPECT_THAT(gaps, ElementsAre(testing::Pair(get_command_sequence(kHolderSession, 20), 10U)));
 }
 
-TEST_F(CommandGapTest, GapDoesNotStandForCommandThatIsSentAfterIt) {
+TEST_F(CommandGapTest, LostControlMessageIsNoGap) {
   receive_message(send_command());
   receive_gap();
   now += 13ms;
@@ -80,7 +80,7 @@ TEST_F(CommandGapTest, GapDoesNotStandForCommandThatIsSentAfterIt) {
   const EncodedMessage successor = send_command();
   now += 49ms;
   receive_message(successor);
-  EXPECT_EQ(count_gaps_after_request(), 2);
+  EXPECT_EQ(count_gaps_after_request(), 1);
 }
 
 TEST_F(CommandGapTest, CommandThatIsLostOnRobotLegHasOneGap) {

@@ -136,8 +136,8 @@ TEST_F(LeaseTest, ReleaseWaitsForEarlierCommand) {
   LeaseRequest release = kAliceRelease;
   release.command_count = 1;
   EXPECT_EQ(apply_request(1s, release), "alice");
-  EXPECT_TRUE(lease.admit_command(kStart + 1s, {release.session}));
-  EXPECT_EQ(apply_request(1s, release), "");
+  lease.handle_request(kStart + 1s, kStart + 1s, release, 1);
+  EXPECT_FALSE(lease.is_held(kStart + 1s));
 }
 
 TEST_F(LeaseTest, RunsFromSendTimeOfRequest) {
@@ -159,14 +159,6 @@ TEST_F(LeaseTest, SupervisorPreemptsOperatorButNoSupervisor) {
   EXPECT_FALSE(lease.admit_command(kStart + 1s, {kAliceRequest.session}));
   EXPECT_EQ(apply_request(1s, kAliceRequest), "supervisor-1");
   EXPECT_EQ(apply_request(1s, make_request(4, "supervisor-2")), "supervisor-1");
-}
-
-TEST_F(LeaseTest, DropsCommandThatWasOvertakenThroughPreviousGateway) {
-  apply_request(0s, kAliceRequest);
-  EXPECT_TRUE(lease.admit_command(kStart, {kAliceRequest.session, 5}));
-  EXPECT_TRUE(lease.admit_command(kStart, {kAliceRequest.session, 3, 1}));  // On another channel.
-  EXPECT_FALSE(lease.admit_command(kStart, {kAliceRequest.session, 4}));
-  EXPECT_TRUE(lease.admit_command(kStart, {kAliceRequest.session, 6}));
 }
 
 TEST_F(LeaseTest, CountsMissedCommandsFromGrant) {

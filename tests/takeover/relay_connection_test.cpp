@@ -5,42 +5,11 @@
 namespace mpdgram::takeover {
 namespace {
 
-TEST_F(RelayTest, ForwardsRequestsAgainIfRobotStopsReportingItsMove) {
-  LeaseStatus status = kGrantToAlice;
-  status.previous_epoch = 1;
-  receive_message(kRobot, status);
-  robot_side.now += 1s;
-  LeaseRequest request = make_renewal();
-  request.is_command_route = false;
-  receive_message(kAlice, request);
-  EXPECT_EQ(robot_side.list_messages<LeaseRequest>().size(), 1);
-}
-
-TEST_F(RelayTest, SendsNothingToArrivingRobotBeforeItsFirstStatus) {
-  LeaseRequest request = make_renewal();
-  request.is_command_route = false;
-  receive_message(kAlice, request);
-  handle_event({kRobot, 2, Connected{}});
-  robot_side.now += 100ms;
-  for (const bool has_exempt_channels : {true, false}) {
-    request.state.has_exempt_channels = has_exempt_channels;
-    receive_message(kAlice, request);
-    EXPECT_THAT(robot_side.sent, IsEmpty());
-    EXPECT_EQ(robot_relay.is_channel_open(kRobot, 1), has_exempt_channels);
-  }
-  robot_side.now += 400ms;
-  receive_message(kAlice, request);
-  EXPECT_EQ(robot_side.list_messages<LeaseRequest>().size(), 1);
-  EXPECT_TRUE(robot_relay.is_channel_open(kRobot, 1));
-}
-
 TEST_F(RelayTest, OpensChannelsOfRobotThatRestartsWithoutLeaseRecord) {
   // The operator has not yet noticed the silence, and the new process sends no status.
   LeaseRequest request = make_renewal();
   request.is_command_route = false;
-  request.state.has_exempt_channels = false;
   receive_message(kAlice, request);
-  robot_side.has_previous_downlink = false;
   handle_event({kRobot, 2, Connected{}});
   EXPECT_TRUE(robot_relay.is_channel_open(kRobot, 1));
   robot_side.now += 100ms;
@@ -55,8 +24,7 @@ TEST_F(RelayTest, RelaysDatagramsThatPrecedeFirstStatusOnlyIfItNamesTheSession) 
     receive_uplink(kRobot, "frame");
     EXPECT_THAT(operator_side.sent, IsEmpty());
     receive_message(kRobot, is_selected_robot ? kGrantToAlice : LeaseStatus{});
-    EXPECT_EQ(operator_side.list_messages<RelayedDatagram>().at(0).channel,
-              is_selected_robot ? 2 : kControlChannel);
+    EXPECT_EQ(operator_side.list_messages<RelayedDatagram>().size(), is_selected_robot ? 1 : 0);
   }
 }
 

@@ -1,4 +1,3 @@
-#include "known_issues/expected_failure.h"
 #include "takeover/relay_fixture.h"
 
 namespace mpdgram::takeover {
@@ -26,110 +25,33 @@ TEST_F(RelayTest, NextRequestEndsBatchOfCommandsWhoseEndWasNeverSent) {
   EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().session, kSession);
 }
 
-TEST_F(RelayTest, DropsLowestPriorityOnFullLinkAndTellsRobot) {
+TEST_F(RelayTest, DropsBatchOnFullLinkAndTellsRobot) {
   grant_lease_to_alice();
   clear_records();
   operator_side.is_refusing = true;
   receive_slices({3, 4, 5});
-  receive_slices({6, 7, 8}, Priority::normal);
   ASSERT_EQ(robot_side.sent.size(), 1);
   EXPECT_THAT(robot_side.sent[0].decode_message<RelayedLoss>(), testing::FieldsAre(1, 3, 3));
-  operator_side.is_refusing = false;
-  handle_event({kAlice, 1, Writable{}});
-  ASSERT_THAT(operator_side.batch_sizes, ElementsAre(3));
-  EXPECT_EQ(operator_side.sent[0].decode_message<RelayedDatagram>().sequence, 6);
 }
 
 TEST_F(RelayTest, DropsRestOfInterruptedBatchWithItsFirstPart) {
   grant_lease_to_alice();
   operator_side.is_refusing = true;
-  receive_slices({3});
-  receive_message(kRobot, kGrantToAlice);
-  operator_side.is_refusing = false;
-  receive_slices({4, 5, 6, 7, 8});
-  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 3));  // The status and the next frame.
-}
-
-TEST_F(RelayTest, ForwardsAllOrNothingOfInterruptedBatchWhenLinkFills) {
-  grant_lease_to_alice();
-  const auto count_slices = [&] {
-    return std::ranges::count(operator_side.list_messages<RelayedDatagram>(), 2,
-                              &RelayedDatagram::channel);
-  };
-  receive_slices({3});
-  receive_message(kRobot, kGrantToAlice);
-  const auto head_count = count_slices();
   clear_records();
-  operator_side.is_refusing = true;
-  receive_slices({4, 5});
+  receive_slices({3});
+  handle_event({kRobot, 1, Gap{4, 1}});
+  run_workers();
   operator_side.is_refusing = false;
-  handle_event({kAlice, 1, Writable{}});
-  EXPECT_EQ(head_count + count_slices(), 3);
+  receive_slices({5, 6, 7, 8});
+  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(3));
 }
 
-TEST_F(RelayTest, KeepsInterruptedBatchWholeWhenItIsFirstToFindLinkFull) {
+TEST_F(RelayTest, OtherDatagramDoesNotSplitBatch) {
   grant_lease_to_alice();
   receive_slices({3});
   receive_message(kRobot, kGrantToAlice);
-  operator_side.is_refusing = true;
   receive_slices({4, 5});
-  receive_slices({6, 7, 8}, Priority::normal);
-  operator_side.is_refusing = false;
-  handle_event({kAlice, 1, Writable{}});
-  const auto slice_count = std::ranges::count_if(
-      operator_side.list_messages<RelayedDatagram>(), [](const RelayedDatagram& datagram) {
-        return datagram.sequence < 6 && datagram.part != RelayedPart::placeholder;
-      });
-  expect_known_issue("An interrupted frame reaches the operator in part", slice_count % 3 == 0,
-                     std::to_string(slice_count) + " of 3 datagrams");
-}
-
-TEST_F(RelayTest, HoldsInterruptedBatchOnlyWhileLinkIsCongested) {
-  grant_lease_to_alice();
-  const auto receive_interrupted_frame = [&](SequenceNumber sequence, bool is_refusing) {
-    receive_message(kAlice, make_renewal());
-    receive_slices({sequence});
-    receive_message(kRobot, kGrantToAlice);
-    operator_side.is_refusing = is_refusing;
-    receive_slices({sequence + 1, sequence + 2});
-    operator_side.is_refusing = false;
-  };
-  operator_side.is_refusing = true;
-  receive_slices({0, 1, 2});
-  operator_side.is_refusing = false;
-  receive_interrupted_frame(3, false);
-  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 1, 3));
-  const auto has_part = [](RelayedPart part) {
-    return testing::Field(&RelayedDatagram::part, part);
-  };
-  EXPECT_THAT(operator_side.list_messages<RelayedDatagram>(),
-              ElementsAre(has_part(RelayedPart::placeholder), has_part(RelayedPart::datagram),
-                          has_part(RelayedPart::deferred), has_part(RelayedPart::datagram),
-                          has_part(RelayedPart::datagram)));
-
-  operator_side.now += 400ms;
-  receive_interrupted_frame(6, true);  // The link has no queue, so this prolongs nothing.
-  operator_side.now += 200ms;
-  receive_interrupted_frame(9, false);
-  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 1, 2));
-}
-
-TEST_F(RelayTest, DefersBatchOfMessagesWholeAndAboveLowerPriority) {
-  grant_lease_to_alice();
-  receive_slices({0, 1, 2});
-  clear_records();
-  const std::string message(10'000, 'm');
-  for (const bool is_last : {false, true}) {
-    Delivery delivery = make_delivery(kRobot, 2, to_payload(message));
-    delivery.deadline = kStart + 1s;
-    delivery.priority = Priority::high;
-    delivery.starts_batch = !is_last;
-    delivery.ends_batch = is_last;
-    handle_delivery(delivery);
-    run_workers();
-  }
-  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 1, 2));
-  EXPECT_EQ(operator_side.sent.back().options.priority, Priority::high);
+  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 3));  // The status and the frame.
 }
 
 TEST_F(RelayTest, PassesLossHintOfOperatorLegToRobotWithoutSettling) {
@@ -169,7 +91,7 @@ TEST_F(RelayTest, LogsPositionOnOperatorLegAlsoAfterReceiptTimeout) {
 TEST_F(RelayTest, LogsWhetherOwnApplicationMayHaveRelayedDatagram) {
   grant_lease_to_alice();
   const auto relay_datagram = [&](const auto& use_copy) {
-    Delivery delivery = make_delivery(kRobot, 2, {});
+    Delivery delivery = make_uplink_delivery();
     handle_delivery(delivery);
     run_workers();
     use_copy(delivery.receipt);
@@ -203,7 +125,7 @@ TEST_F(RelayTest, SecondLegChangesLocallyForwardedDatagramOnlyByDelivering) {
        {std::pair{Outcome::delivered, Disposition::delivered},
         {Outcome::unknown, Disposition::forwarded},
         {Outcome::refused, Disposition::forwarded}}) {
-    Delivery delivery = make_delivery(kRobot, 2, {});
+    Delivery delivery = make_uplink_delivery();
     handle_delivery(delivery);
     run_workers();
     receiver.dispositions.clear();
@@ -257,7 +179,7 @@ TEST_F(RelayTest, ReportsRefusalsOfBothLegsToOperator) {
 TEST_F(RelayTest, CountsOverflowOfMailbox) {
   grant_lease_to_alice();
   for (std::size_t index = 0; index <= FakeBus::kCapacity; ++index) {
-    handle_delivery(make_delivery(kRobot, 2, {}));
+    handle_delivery(make_uplink_delivery());
   }
   EXPECT_EQ(host.drop_counts[HostDropReason::relay_overflow], 1);
 }

@@ -2,6 +2,7 @@
 
 #include "takeover/relay/relay.h"
 
+#include "takeover/relay/robot_directory.h"
 #include "takeover/support.h"
 
 namespace mpdgram::takeover {
@@ -11,6 +12,7 @@ inline constexpr PeerId kOtherRobot{1};
 inline constexpr PeerId kAlice{2};
 inline constexpr PeerId kBob{3};
 inline constexpr PeerId kSupervisor{4};
+inline constexpr PeerId kObserver{5};
 inline constexpr SessionId kSession{7};
 inline const LeaseStatus kGrantToAlice{
     .session = kSession, .remaining_time = 3s, .operator_name = "alice"};
@@ -45,15 +47,20 @@ struct SentDatagram {
   [[nodiscard]] Message decode_message() const {
     return decode_message_as<Message>(to_payload(bytes)).value();
   }
+  template <typename Message>
+  [[nodiscard]] Message decode_relayed() const {
+    return decode_message_as<Message>(decode_message<RelayedMessage>().message).value();
+  }
 };
 
 class FakeGateway : public api::InternalGateway {
  public:
   void list_readable_peers(std::vector<PeerId>& /*peers*/) const override {}
   [[nodiscard]] bool has_standby(PeerId robot) const override { return robot == standby_robot; }
-  [[nodiscard]] bool may_have_previous_downlink(PeerId /*robot*/) const override {
-    return has_previous_downlink;
+  [[nodiscard]] bool has_any_standby(PeerId robot) const override {
+    return robot == standby_robot || robot == idle_standby_robot;
   }
+  std::set<PeerId> take_arrived_peers() override { return std::exchange(arrived_peers, {}); }
   std::set<PeerId> take_waiting_robots() override { return {}; }
   [[nodiscard]] bool has_duplicate(PeerId /*robot*/) const override { return false; }
   [[nodiscard]] bool has_left(PeerId robot) const override { return robot == departed_robot; }
@@ -67,10 +74,11 @@ class FakeGateway : public api::InternalGateway {
     downlink_source = source;
   }
   void set_read_channels(PeerId /*robot*/, const ChannelSet& channels) override {
-    read_channels = list_channels(channels);
+    read_change_count +=
+        std::exchange(read_channels, list_channels(channels)) != list_channels(channels) ? 1 : 0;
   }
   SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
-    if (is_refusing) {
+    if (is_refusing || peer == refusing_peer) {
       return tl::unexpected{Refusal{RefusalReason::would_block}};
     }
     batch_sizes.push_back(batch.size());
@@ -80,7 +88,10 @@ class FakeGateway : public api::InternalGateway {
     return std::exchange(next_send_id, next_send_id + batch.size());
   }
   [[nodiscard]] std::optional<PeerId> find_robot(std::string_view name) const override {
-    return name == "r1" ? std::optional{kRobot} : std::nullopt;
+    if (name == "r1" || name == "r2") {
+      return name == "r1" ? kRobot : kOtherRobot;
+    }
+    return std::nullopt;
   }
   [[nodiscard]] const Peer* get_peer(PeerId peer) const override {
     return &peers_.at(static_cast<std::size_t>(peer));
@@ -139,7 +150,10 @@ class FakeGateway : public api::InternalGateway {
   std::vector<std::size_t> batch_sizes;
   std::vector<RelayedRange> relayed_ranges;
   bool is_refusing = false;
-  bool has_previous_downlink = true;
+  std::optional<PeerId> refusing_peer;
+  std::set<PeerId> arrived_peers;
+  std::optional<PeerId> idle_standby_robot;
+  int read_change_count = 0;
   std::optional<PeerId> standby_robot;
   std::vector<ChannelId> read_channels;
   std::optional<PeerId> departed_robot;
@@ -152,20 +166,26 @@ class FakeGateway : public api::InternalGateway {
                            {"r2"},
                            {"alice", {}, PeerRole::operator_station},
                            {"bob", {}, PeerRole::operator_station},
-                           {"sue", {}, PeerRole::supervisor}};
+                           {"sue", {}, PeerRole::supervisor},
+                           {"olga", {}, PeerRole::observer}};
 };
 
 class FakeBus final : public WorkerBus {
  public:
-  static constexpr std::size_t kCapacity = 4;
+  static constexpr std::size_t kCapacity = 8;
   using Queues = std::array<std::vector<RelayMessage>, 2>;
 
-  FakeBus(Queues& queues, std::size_t index) : queues_(queues), index_(index) {}
+  FakeBus(Queues& queues, RobotDirectory& directory, std::size_t index)
+      : queues_(queues), directory_(directory), index_(index) {}
 
   [[nodiscard]] std::size_t get_worker_index() const override { return index_; }
-  [[nodiscard]] std::size_t get_worker_count() const override { return queues_.size(); }
-  [[nodiscard]] bool post_message(std::size_t worker_index, const RelayMessage& message) override {
-    const bool has_space = queues_.at(worker_index).size() < kCapacity;
+  void access_directory(const std::function<void(RobotDirectory&)>& operation) override {
+    operation(directory_);
+  }
+  [[nodiscard]] bool post_message(std::size_t worker_index, const RelayMessage& message,
+                                  std::size_t capacity) override {
+    const bool has_space =
+        queues_.at(worker_index).size() < capacity * kCapacity / kWorkerQueueCapacity;
     if (has_space) {
       queues_.at(worker_index).push_back(message);
     }
@@ -174,6 +194,7 @@ class FakeBus final : public WorkerBus {
 
  private:
   Queues& queues_;
+  RobotDirectory& directory_;
   std::size_t index_;
 };
 
@@ -197,6 +218,14 @@ class RelayTest : public testing::Test {
         Priority::low};
   }
 
+  /// Returns a datagram of kRobot's stream, on channel 2.
+  Delivery make_uplink_delivery() {
+    static const EncodedMessage header = prepend_stream_header({2}, {});
+    Delivery delivery = make_delivery(kRobot, 2, {});
+    delivery.relay_header = header;
+    return delivery;
+  }
+
   void clear_records() {
     operator_side.sent.clear();
     operator_side.batch_sizes.clear();
@@ -218,9 +247,12 @@ class RelayTest : public testing::Test {
     run_workers();
   }
 
-  void receive_uplink(PeerId robot, const std::string& text) {
+  void receive_uplink(PeerId robot, const std::string& text, ChannelId channel = 2) {
     clear_records();
-    handle_delivery(make_delivery(robot, 2, to_payload(text)));
+    const EncodedMessage header = prepend_stream_header({channel}, {});
+    Delivery delivery = make_delivery(robot, channel, to_payload(text));
+    delivery.relay_header = header;
+    handle_delivery(std::exchange(delivery, {}));
     run_workers();
   }
 
@@ -228,7 +260,10 @@ class RelayTest : public testing::Test {
   void receive_slices(std::initializer_list<std::uint64_t> sequences,
                       Priority priority = Priority::low) {
     for (const std::uint64_t sequence : sequences) {
+      const EncodedMessage header =
+          prepend_stream_header({2, 0, sequence, 0, sequence % 3 == 0, sequence % 3 == 2}, {});
       Delivery delivery = make_delivery(kRobot, 2, {});
+      delivery.relay_header = header;
       delivery.sequence = sequence;
       delivery.priority = priority;
       delivery.starts_batch = sequence % 3 == 0;
@@ -246,8 +281,9 @@ class RelayTest : public testing::Test {
   FakeReceiver receiver;
   FakeHost host;
   FakeBus::Queues queues;
-  FakeBus operator_bus{queues, 0};
-  FakeBus robot_bus{queues, 1};
+  RobotDirectory directory;
+  FakeBus operator_bus{queues, directory, 0};
+  FakeBus robot_bus{queues, directory, 1};
   testing::NiceMock<FakeGateway> operator_side;
   testing::NiceMock<FakeGateway> robot_side;
   Relay operator_relay{operator_side, operator_bus, host};

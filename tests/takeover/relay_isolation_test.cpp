@@ -65,7 +65,7 @@ TEST_F(RelayTest, LimitsLeaseChangesOfRobotAcrossItsConnections) {
   EXPECT_EQ(robot_relay.get_lease_holder(kRobot), "alice");
 }
 
-TEST_F(RelayTest, KeepsOnlyLatestBatchForFullOperatorLink) {
+TEST_F(RelayTest, KeepsNoBatchForFullOperatorLink) {
   grant_lease_to_alice();
   receive_slices({0, 1, 2});
   clear_records();
@@ -75,8 +75,7 @@ TEST_F(RelayTest, KeepsOnlyLatestBatchForFullOperatorLink) {
   }
   operator_side.is_refusing = false;
   handle_event({kAlice, 1, Writable{}});
-  ASSERT_THAT(operator_side.batch_sizes, ElementsAre(3));
-  EXPECT_EQ(operator_side.sent[0].decode_message<RelayedDatagram>().sequence, 300);
+  EXPECT_THAT(operator_side.sent, IsEmpty());
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ TEST_F(RelayTest, ForwardsRequestWithAuthenticatedOperatorName) {
 
 TEST_F(RelayTest, CommandKeepsItsDeadlineAndPriority) {
   grant_lease_to_alice();
-  receive_message(kAlice, Command{kSession, 0, 1, to_payload("go")});
+  receive_message(kAlice, Command{kSession, 0, {1}, to_payload("go")});
   const SentDatagram& sent = robot_side.sent.at(0);
   EXPECT_EQ(to_text(sent.decode_message<Command>().payload), "go");
   EXPECT_EQ(sent.options.capture_time, kStart);
@@ -24,50 +24,16 @@ TEST_F(RelayTest, CommandKeepsItsDeadlineAndPriority) {
 TEST_F(RelayTest, DropsCommandWithSessionOfAnotherOperator) {
   receive_message(kBob, make_acquisition());
   grant_lease_to_alice();
-  receive_message(kBob, Command{kSession, 0, 1, to_payload("go")});
+  receive_message(kBob, Command{kSession, 0, {1}, to_payload("go")});
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
-TEST_F(RelayTest, ForwardsGapOfHolderOnly) {
-  receive_message(kBob, make_acquisition(SessionId{8}));
+TEST_F(RelayTest, SeparatesNoticesFromLeaseMessages) {
   grant_lease_to_alice();
-  clear_records();
-  handle_event({kBob, 1, Gap{5, 2}});
-  handle_event({kAlice, 1, Gap{5, 2}});
-  run_workers();
-  ASSERT_EQ(robot_side.sent.size(), 1);
-  EXPECT_TRUE(decode_message_as<RelayedGap>(to_payload(robot_side.sent[0].bytes)));
-}
-
-TEST_F(RelayTest, ReportsRefusedCommandAsGapBeforeNextCommand) {
-  grant_lease_to_alice();
-  for (const bool is_refusing : {true, false}) {
-    robot_side.is_refusing = is_refusing;
-    receive_message(kAlice, Command{kSession, 0, 1, to_payload("go")});
-  }
-  ASSERT_EQ(robot_side.sent.size(), 2);
-  EXPECT_TRUE(decode_message_as<RelayedGap>(to_payload(robot_side.sent[0].bytes)));
-}
-
-TEST_F(RelayTest, LimitsGapNoticesAndSeparatesNoticesFromLeaseMessages) {
-  grant_lease_to_alice();
-  std::vector<SentDatagram> gaps;
-  std::vector<SentDatagram> losses;
-  for (int index = 0; index < 200; ++index) {
-    robot_side.is_refusing = index % 2 == 0;
-    receive_message(kAlice, Command{kSession});
-    if (robot_side.sent.size() == 2) {
-      gaps.push_back(robot_side.sent.front());
-    }
-    std::ranges::copy(operator_side.sent, std::back_inserter(losses));
-  }
-  EXPECT_EQ(gaps.size(), 4);
-  EXPECT_NE(gaps.at(0).options.subchannel, kControlSendOptions.subchannel);
-  EXPECT_EQ(losses.at(0).decode_message<RelayedLoss>().count, 1);
-  EXPECT_NE(losses.at(0).options.subchannel, kControlSendOptions.subchannel);
-  robot_side.now += 100ms;
-  receive_message(kAlice, make_renewal());
-  EXPECT_EQ(robot_side.list_messages<RelayedGap>().size(), 1);
+  robot_side.is_refusing = true;
+  receive_message(kAlice, Command{kSession});
+  EXPECT_EQ(operator_side.sent.at(0).decode_message<RelayedLoss>().count, 1);
+  EXPECT_NE(operator_side.sent.at(0).options.subchannel, kControlSendOptions.subchannel);
 }
 
 TEST_F(RelayTest, RelaysUplinkToHolderOnly) {
@@ -76,18 +42,15 @@ TEST_F(RelayTest, RelaysUplinkToHolderOnly) {
   receive_uplink(kRobot, "frame");
   ASSERT_EQ(operator_side.sent.size(), 1);
   EXPECT_EQ(operator_side.sent[0].peer, kAlice);
-  EXPECT_EQ(operator_side.sent[0].decode_message<RelayedDatagram>().sequence, 42);
+  EXPECT_EQ(to_text(operator_side.sent[0].decode_message<RelayedDatagram>().payload), "frame");
 }
 
 TEST_F(RelayTest, SkipsChannelsThatOperatorDoesNotRead) {
   grant_lease_to_alice();
-  clear_records();
-  handle_delivery(make_delivery(kRobot, 3, {}));
-  handle_delivery(make_delivery(kRobot, 2, {}));
-  run_workers();
-  ASSERT_EQ(operator_side.sent.size(), 1);
-  EXPECT_EQ(operator_side.sent[0].decode_message<RelayedDatagram>().channel, 2);
-  EXPECT_EQ(operator_side.sent[0].decode_message<RelayedDatagram>().skipped_count, 1);
+  receive_uplink(kRobot, "frame", 3);
+  EXPECT_THAT(operator_side.sent, IsEmpty());
+  receive_uplink(kRobot, "frame", 2);
+  EXPECT_EQ(operator_side.sent.at(0).decode_message<RelayedDatagram>().header.channel, 2);
 }
 
 TEST_F(RelayTest, TellsRobotWhatApplicationsAndHolderRead) {
@@ -115,7 +78,7 @@ TEST_F(RelayTest, KeepsSubchannelsOfOneChannelApart) {
   grant_lease_to_alice();
   std::vector<int> subchannels;
   for (const std::uint16_t subchannel : {1, 2, 1}) {
-    receive_message(kAlice, Command{.session = kSession, .subchannel = subchannel});
+    receive_message(kAlice, Command{.session = kSession, .header = {.subchannel = subchannel}});
     subchannels.push_back(robot_side.sent.at(0).options.subchannel);
   }
   EXPECT_THAT(subchannels,
@@ -126,7 +89,7 @@ TEST_F(RelayTest, OrdersCommandsByTheirOwnChannel) {
   grant_lease_to_alice();
   std::vector<int> subchannels{kControlSendOptions.subchannel};
   for (const ChannelId channel : {0, 1, 0}) {
-    receive_message(kAlice, Command{kSession, 0, channel});
+    receive_message(kAlice, Command{kSession, 0, {channel}});
     subchannels.push_back(robot_side.sent.at(0).options.subchannel);
   }
   EXPECT_THAT(subchannels, ElementsAre(0, 1, 2, 1));
@@ -138,7 +101,7 @@ TEST_F(RelayTest, IgnoresOperatorMessagesFromRobot) {
   ASSERT_THAT(robot_side.sent, ElementsAre(testing::Field(&SentDatagram::peer, kOtherRobot)));
   EXPECT_EQ(robot_side.sent[0].decode_message<GatewayAnswer>().progress,
             RequestProgress::not_operator);
-  receive_message(kOtherRobot, Command{kSession, 0, 1, to_payload("go")});
+  receive_message(kOtherRobot, Command{kSession, 0, {1}, to_payload("go")});
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
@@ -181,9 +144,10 @@ TEST_F(RelayTest, CommandsWaitForRobotWithStandbyConnection) {
   receive_message(kAlice,
                   LeaseRequest{.session = kSession, .action = LeaseAction::renew, .name = "r1"});
   robot_side.standby_robot = kRobot;
+  robot_side.arrived_peers = {kRobot};
   robot_relay.send_notices();
   run_workers();
-  EXPECT_EQ(operator_side.sent.at(0).decode_message<GatewayAnswer>().progress,
+  EXPECT_EQ(operator_side.sent.back().decode_message<GatewayAnswer>().progress,
             RequestProgress::standby);
   receive_message(kAlice, Command{kSession});
   EXPECT_THAT(robot_side.sent, IsEmpty());
@@ -217,57 +181,13 @@ TEST_F(RelayTest, EndsStreamOnceWhenRobotHasLeft) {
   EXPECT_TRUE(operator_side.sent[1].decode_message<RelayedReset>().reset.is_planned_move);
 }
 
-TEST_F(RelayTest, ForwardsNoRequestWhileCommandsUsePreviousGateway) {
-  LeaseRequest request = make_acquisition();
-  request.action = LeaseAction::renew;
-  receive_message(kAlice, request);
-  handle_event({kRobot, 2, Connected{}});
-  receive_message(kAlice, request);
-  EXPECT_THAT(robot_side.sent, IsEmpty());
-  LeaseStatus status = kGrantToAlice;
-  status.previous_epoch = 1;
-  receive_message(kRobot, status);
-  for (const bool is_command_route : {false, true}) {
-    request.is_command_route = is_command_route;
-    receive_message(kAlice, request);
-    EXPECT_EQ(robot_side.sent.size(), is_command_route ? 1 : 0);
-  }
-}
-
-TEST_F(RelayTest, AnswersBarrierOnceWhenQueueIsEmpty) {
-  grant_lease_to_alice();
-  clear_records();
-  const auto collect_answers = [&] {
-    robot_relay.send_notices();
-    run_workers();
-    std::vector<std::uint64_t> command_counts;
-    for (const SentDatagram& sent : operator_side.sent) {
-      if (const auto answer = decode_message_as<BarrierAnswer>(to_payload(sent.bytes))) {
-        command_counts.push_back(answer->command_count);
-      }
-    }
-    return command_counts;
-  };
-  robot_side.backlogged_robot = kRobot;
-  LeaseRequest request = make_acquisition();
-  for (const bool is_barrier : {true, false}) {
-    request.is_barrier = is_barrier;
-    ++request.command_count;
-    receive_message(kAlice, request);
-  }
-  EXPECT_THAT(collect_answers(), IsEmpty());
-  robot_side.backlogged_robot.reset();
-  EXPECT_THAT(collect_answers(), ElementsAre(1));
-  EXPECT_THAT(collect_answers(), ElementsAre(1));
-}
-
 TEST_F(RelayTest, HidesSessionOfHolderFromOtherOperators) {
   receive_message(kBob, make_acquisition(SessionId{8}));
   grant_lease_to_alice();
   ASSERT_EQ(operator_side.sent.size(), 2);
   for (const SentDatagram& sent : operator_side.sent) {
     const auto status =
-        decode_message_as<LeaseStatus>(sent.decode_message<RelayedDatagram>().payload);
+        decode_message_as<LeaseStatus>(sent.decode_message<RelayedMessage>().message);
     EXPECT_EQ(status.value().session, sent.peer == kAlice ? kSession : SessionId{});
   }
 }

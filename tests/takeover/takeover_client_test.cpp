@@ -15,8 +15,7 @@ TEST(TakeoverClientTest, DoesNotRuleOutExemptChannelsOfSilentRobot) {
       LeaseStatus{.session = SessionId{7}, .remaining_time = 3s, .operator_name = "alice"});
   for (const SequenceNumber sequence : {0, 1}) {  // The second status selects the robot.
     now += kTickInterval;
-    const EncodedMessage message = encode_control_message(RelayedDatagram{
-        .epoch = 1, .sequence = sequence, .channel = kControlChannel, .payload = status});
+    const EncodedMessage message = encode_control_message(RelayedMessage{1, status});
     client.handle_delivery({{}, 1, sequence, kControlChannel, now, now + 50ms, message});
   }
   EXPECT_FALSE(client.may_have_exempt_channels());

@@ -243,6 +243,7 @@ local parse_send_time = define_integer("send_time", "Send time (10 us)", 4)
 
 local parse_datagram_flags = define_bits(1,
   { "datagram.priority", "Priority", 0xC0 },
+  { "datagram.has_relay_header", "Has a relay header", 0x10 },
   { "datagram.is_fragment", "Fragment of a message", 0x08 },
   { "datagram.overloaded", "Subflow is overloaded", 0x04 },
   { "datagram.ends_batch", "Last of its batch", 0x02 },
@@ -334,7 +335,7 @@ option_parsers[125] = define_suboptions({
     "drained", "revoked", "protocol_error",
   })),
   define_message("phase", "Phase Notice",
-    describe_varint("phase.phase", "Phase", { [0] = "standby", "active", "leaving", "flushed", "switching",
+    describe_varint("phase.phase", "Phase", { [0] = "standby", "active", "leaving", "flushed", "switching", "relaying",
       "finished" }),
     describe_varint("phase.sent_count", "Datagrams sent"),
     describe_varint("phase.slot_mask", "Slots in flight"),

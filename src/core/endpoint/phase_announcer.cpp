@@ -29,7 +29,7 @@ void PhaseAnnouncer::handle_timeout(TimePoint now) {
   }
   send_time_ = --remaining_copy_count_ > 0 ? now + kCopyInterval : kNever;
   connection_.send_message(now, notice_);
-  if (notice_.phase == wire::Phase::leaving || notice_.phase == wire::Phase::finished) {
+  if (notice_.phase == wire::Phase::leaving || notice_.phase >= wire::Phase::relaying) {
     // Each probe follows the last datagram on its path. See Transfer::limit_wait.
     connection_.get_transfer().request_probes(now);
   }

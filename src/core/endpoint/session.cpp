@@ -59,6 +59,12 @@ bool Session::has_received_last_datagram() const {
                                     connection_.get_peer_downlink_phase().sent_count;
 }
 
+bool Session::has_received_last_application_datagram() const {
+  const wire::PhaseNotice& notice = connection_.get_peer_downlink_phase();
+  return notice.phase >= wire::Phase::relaying &&
+         connection_.get_transfer().get_next_receive_sequence() >= notice.sent_count;
+}
+
 bool Session::is_readable() const {
   return (state_ == SessionState::connected || state_ == SessionState::closing) &&
          !is_delivery_paused_ && connection_.get_transfer().is_readable();
@@ -87,7 +93,8 @@ std::optional<TakenDatagram> Session::take_datagram(TimePoint now) {
     latest_taken_deadline_ = std::max(latest_taken_deadline_, now + datagram->remaining_lifetime);
     const DeliveryId id{id_, datagram->sequence, datagram->channel};
     reads_.record_take(now, id);
-    return TakenDatagram{*datagram, id};
+    const Payload bytes = context_.endpoint.delivered_payload->get_payload();
+    return TakenDatagram{*datagram, id, bytes.first(bytes.size() - datagram->payload.size())};
   }
   return std::nullopt;
 }
@@ -404,6 +411,11 @@ void Session::update_downlink_phase(TimePoint now) {
                          (has_peer_left() && downlink_source_ == DownlinkSource::relay_finished);
   if (is_downlink_ending_ && !connection_.get_transfer().has_queued_datagrams()) {
     downlink_phase_.announce_phase(now, wire::Phase::finished);
+  } else if ((is_requested || is_downlink_ending_) &&
+             downlink_source_ != DownlinkSource::applications &&
+             downlink_phase_.get_phase() < wire::Phase::relaying &&
+             !connection_.get_transfer().has_application_datagrams()) {
+    downlink_phase_.announce_phase(now, wire::Phase::relaying);
   }
 }
 

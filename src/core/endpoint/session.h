@@ -96,6 +96,8 @@ class Session {
     return has_peer_left() && connection_.get_transfer().get_next_receive_sequence() >=
                                   connection_.get_peer_phase().sent_count;
   }
+  /// Robot only: returns true once nothing but an operator's datagrams can still be received.
+  [[nodiscard]] bool has_received_last_application_datagram() const;
   /// Robot only: returns true once the downlink has ended, and none of it waits.
   [[nodiscard]] bool has_received_last_datagram() const;
   [[nodiscard]] TimePoint get_latest_send_deadline() const { return latest_send_deadline_; }

@@ -110,16 +110,11 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     return session != nullptr && session->get_duplicate_detector().has_duplicate(now);
   }
 
-  [[nodiscard]] bool may_have_previous_downlink(PeerId robot) const override {
-    const endpoint::Session* session =
-        get_sessions().find_session(robots_[robot].destination.connection_id);
-    if (session == nullptr) {
-      return true;
-    }
-    // A datagram can activate the connection before the notice with the hold arrives.
-    const wire::PhaseNotice& notice = session->get_connection().get_peer_phase();
-    return notice.phase == wire::Phase::standby || notice.hold != wire::DownlinkHold{};
+  [[nodiscard]] bool has_any_standby(PeerId robot) const override {
+    return get_sessions().find_session(robots_[robot].standby_id) != nullptr;
   }
+
+  std::set<PeerId> take_arrived_peers() override { return listener_.take_arrived_peers(); }
 
   bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels) override {
     const ConnectionId id = robots_[robot].destination.connection_id;

@@ -54,8 +54,9 @@ class GatewayCore : public endpoint::EndpointCore {
   /// Returns true if `robot` has a standby connection that it is about to activate.
   [[nodiscard]] virtual bool has_standby(PeerId robot) const = 0;
   [[nodiscard]] virtual bool has_duplicate(TimePoint now, PeerId robot) const = 0;
-  /// Returns false once `robot` has stated that it receives on no previous connection.
-  [[nodiscard]] virtual bool may_have_previous_downlink(PeerId robot) const = 0;
+  [[nodiscard]] virtual bool has_any_standby(PeerId robot) const = 0;
+  /// Returns the peers that have opened a standby connection since the previous call.
+  [[nodiscard]] virtual std::set<PeerId> take_arrived_peers() = 0;
   /// api::InternalGateway documents these three.
   /// Returns false if nothing has changed.
   virtual bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels) = 0;

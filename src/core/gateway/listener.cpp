@@ -447,6 +447,7 @@ std::optional<DropReason> Listener::handle_confirmation(const Input& input,
   RobotRecord& robot = robots_.find_or_create_record(setup.config.transfer.peer);
   record_epoch(setup.config.transfer.peer, setup.config.transfer.epoch);
   sessions_.abort_session(now, std::exchange(robot.standby_id, id), ResetReason::superseded);
+  arrived_peers_.insert(setup.config.transfer.peer);
   connection.advertise_addresses(now, advertised_addresses_);
   publisher_.announce_list(session);
   sessions_.commit_session(now, id);

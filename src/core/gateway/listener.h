@@ -31,6 +31,8 @@ class Listener {
     return replies_.poll_transmit(buffer);
   }
 
+  /// Returns the peers that have opened a standby session since the previous call.
+  [[nodiscard]] std::set<PeerId> take_arrived_peers() { return std::exchange(arrived_peers_, {}); }
   void cancel_handshake(PeerId robot) { half_open_.remove_handshakes(robot); }
   /// Cancels all handshakes, and rejects later ones as `draining`.
   void stop_accepting();
@@ -100,6 +102,7 @@ class Listener {
   RateLimiter reply_limiter_;
   RateLimiter ping_limiter_;
   handshake::ReplyQueue replies_;
+  std::set<PeerId> arrived_peers_;
 };
 
 }  // namespace mpdgram::gateway

@@ -45,7 +45,8 @@ void Receiver::handle_datagram(TimePoint now, const path::IncomingPacket& packet
        .channel = option.channel,
        .priority = option.priority,
        .starts_batch = option.starts_batch,
-       .ends_batch = option.ends_batch},
+       .ends_batch = option.ends_batch,
+       .has_relay_header = option.has_relay_header},
       {packet.slot, reorder_tolerance, option.predecessor_slots, send_time.time_since_epoch()});
   if (drop_reason) {
     count_drops(*drop_reason, 1);
@@ -73,7 +74,8 @@ std::optional<DropReason> Receiver::store_payload(TimePoint now, SequenceNumber 
     datagram.payload = context_.endpoint.payload_pool.copy_payload(payload);
     return buffer_.insert_datagram(now, sequence, std::move(datagram), hints);
   }
-  if (fragment->message_size > kMaxMessageSize && datagram.channel != kReservedChannel) {
+  if (fragment->message_size > kMaxMessageSize && datagram.channel != kReservedChannel &&
+      !datagram.has_relay_header) {
     return DropReason::malformed;
   }
   const bool is_last = fragment->offset + payload.size() == fragment->message_size;
@@ -166,6 +168,13 @@ std::optional<Datagram> Receiver::take_datagram(TimePoint now) {
   gaps_.add_delivery(sequence);
   ledger_.append_unsettled(1);
   context_.endpoint.delivered_payload = std::move(datagram->payload);
+  Payload payload = context_.endpoint.delivered_payload->get_payload();
+  if (datagram->has_relay_header && !payload.empty()) {
+    // A false size byte must not leave the application more than kMaxMessageSize.
+    const std::size_t header_size = 1 + std::to_integer<std::size_t>(payload.front());
+    payload = payload.last(
+        std::min(payload.size() - std::min(header_size, payload.size()), kMaxMessageSize));
+  }
   const Duration remaining_lifetime = datagram->deadline - now;
   return Datagram{.peer = context_.config.peer,
                   .epoch = context_.config.epoch,
@@ -173,7 +182,7 @@ std::optional<Datagram> Receiver::take_datagram(TimePoint now) {
                   .channel = datagram->channel,
                   .age_bound = datagram->lifetime - remaining_lifetime,
                   .remaining_lifetime = remaining_lifetime,
-                  .payload = context_.endpoint.delivered_payload->get_payload(),
+                  .payload = payload,
                   .priority = datagram->priority,
                   .starts_batch = datagram->starts_batch,
                   .ends_batch = datagram->ends_batch};

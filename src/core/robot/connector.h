@@ -55,9 +55,6 @@ class Connector {
   [[nodiscard]] const Handover& get_handover() const { return handover_; }
   /// RobotCore documents these three.
   void set_operator_contact(OperatorContact contact) { operator_locator_.set_contact(contact); }
-  [[nodiscard]] bool is_preparing_move() const {
-    return standby_id_ && !is_alarmed() && cause_ != SearchCause::disconnected;
-  }
   void set_move_permitted(bool is_permitted) { is_move_permitted_ = is_permitted; }
   [[nodiscard]] const GatewayTable& get_gateways() const { return search_.get_gateways(); }
   [[nodiscard]] Epoch get_latest_epoch() const { return search_.get_latest_epoch(); }

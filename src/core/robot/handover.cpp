@@ -30,6 +30,7 @@ void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   old_id_ = old_id;
   new_id_ = new_id;
   is_finished_ = false;
+  is_overlapping_ = relay_delay_ > Duration{};
   probe_time_ = kNever;
   const endpoint::Session& old_session = *sessions_.find_session(old_id);
   const connection::Connection& old_connection = old_session.get_connection();
@@ -44,7 +45,7 @@ void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
     new_relay_delay_ = session.get_connection().get_operator_notice().rtt;
     transit_time_ =
         session.get_connection().get_transfer().estimate_transit_time(now) + kTransitMargin;
-    session.set_delivery_paused(true);
+    session.set_delivery_paused(!is_overlapping_);
     session.announce_downlink_hold(now,
                                    plan_downlink(now, old_connection, session.get_connection()));
   });
@@ -104,6 +105,12 @@ void Handover::update_state(TimePoint now) {
   }
 }
 
+bool Handover::awaits_old_applications() const {
+  const endpoint::Session* old_session = sessions_.find_session(old_id_);
+  return is_overlapping_ && downlink_end_time_ != kNever && old_session != nullptr &&
+         !old_session->has_received_last_application_datagram();
+}
+
 bool Handover::has_old_gateway_failed(TimePoint now, const endpoint::Session& old_session,
                                       const endpoint::Session& new_session) {
   if (old_session.is_reachable() || !old_session.is_move_incomplete()) {
@@ -120,7 +127,7 @@ void Handover::update_downlink(TimePoint now, const endpoint::Session& old_sessi
                                const endpoint::Session& new_session) {
   const TimePoint deadline =
       new_session.get_connection().get_transfer().get_earliest_receive_deadline();
-  if (deadline != kNever) {
+  if (deadline != kNever && !is_overlapping_) {
     downlink_end_time_ = std::min(downlink_end_time_, deadline - kReadMargin);
     arrival_time_ = std::min(arrival_time_, now);
     const TimePoint due_time = old_session.get_answer_due_time();

@@ -10,6 +10,7 @@ namespace mpdgram::robot {
 /// Uplink: new datagrams wait in the UplinkHold. Downlink: the new session's datagrams wait for the
 /// last one of the old session. The robot has the old gateway end its downlink once the application
 /// has evidently switched, or earlier if a datagram could not wait for that request's round trip.
+/// A driven robot receives from both sessions at once, because its commands have their own order.
 /// In both directions, the sender refuses a datagram that would expire while it waits.
 class Handover {
  public:
@@ -30,6 +31,9 @@ class Handover {
   [[nodiscard]] Duration get_transit_time() const { return transit_time_ + new_relay_delay_; }
   /// Returns the old session's last send rate.
   [[nodiscard]] SendRate get_old_rate() const { return old_rate_; }
+  /// Returns true if the old session, which delivers beside the new one, may still have a datagram
+  /// of its gateway's applications.
+  [[nodiscard]] bool awaits_old_applications() const;
   [[nodiscard]] bool is_active() const { return get_next_timeout() != kNever; }
   [[nodiscard]] TimePoint get_next_timeout() const {
     return std::min(
@@ -59,6 +63,8 @@ class Handover {
   Duration new_relay_delay_{};
   Duration transit_time_{};
   bool is_finished_ = true;
+  /// Both sessions deliver at once, because the takeover's streams restore the order.
+  bool is_overlapping_ = false;
   TimePoint probe_time_ = kNever;  ///< When has_old_gateway_failed probed the new session.
   /// When the robot asks the old gateway to end its downlink at the latest.
   TimePoint overlap_end_time_ = kNever;

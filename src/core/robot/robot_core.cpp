@@ -113,7 +113,9 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   void set_operator_contact(OperatorContact contact) override {
     connector_.set_operator_contact(contact);
   }
-  [[nodiscard]] bool is_preparing_move() const override { return connector_.is_preparing_move(); }
+  [[nodiscard]] bool awaits_old_applications() const override {
+    return connector_.get_handover().awaits_old_applications();
+  }
   void set_move_permitted(bool is_permitted) override {
     connector_.set_move_permitted(is_permitted);
   }

@@ -103,8 +103,9 @@ class RobotCore : public InitiatorCore {
   /// Returns what the current gateway has announced. It is empty without a connection.
   [[nodiscard]] virtual wire::Capabilities get_peer_capabilities() const = 0;
   virtual void set_operator_contact(OperatorContact contact) = 0;
-  [[nodiscard]] virtual bool is_preparing_move() const = 0;
   virtual void set_move_permitted(bool is_permitted) = 0;
+  /// See Handover::awaits_old_applications.
+  [[nodiscard]] virtual bool awaits_old_applications() const = 0;
   /// Emits LossHint events for datagrams of the current connection, if that has `epoch`.
   virtual void report_loss(TimePoint now, Epoch epoch, SequenceNumber first_sequence,
                            std::uint64_t count) = 0;

@@ -1,7 +1,5 @@
 #include "core/send/channel_queue.h"
 
-#include "base/relay_stream.h"
-
 namespace mpdgram::send {
 namespace {
 
@@ -20,8 +18,8 @@ QueuedBatch::QueuedBatch(TimePoint now, SendId first_send_id, Batch payloads,
       remaining_count(payloads.size()),
       channel(options.channel),
       priority(options.priority),
-      is_relayed_stream(options.channel == kReservedChannel &&
-                        options.subchannel == kStreamSubchannel) {
+      is_relayed_stream(options.channel == kReservedChannel && options.subchannel != 0),
+      has_relay_header(options.has_relay_header) {
   for (const Payload payload : payloads) {
     max_payload_size = std::clamp(payload.size(), max_payload_size, kMaxPayloadSize);
     remaining_bytes += count_packet_bytes(payload.size());

@@ -56,7 +56,8 @@ struct QueuedBatch {
   Priority priority = Priority::normal;
   bool is_first_datagram = true;   ///< Whether the next datagram is the batch's first.
   bool is_sparse = false;          ///< See SparseChannelDetector.
-  bool is_relayed_stream = false;  ///< See kStreamSubchannel.
+  bool is_relayed_stream = false;  ///< It is of a substream of a takeover.
+  bool has_relay_header = false;
 };
 
 /// The batches of one channel, which leave in order. Only `empty` and `push_batch` need no batch.

@@ -58,6 +58,8 @@ class SendQueue {
   PayloadPool::Handle pop_payload(ChannelQueue& channel);
 
   [[nodiscard]] bool empty() const { return datagram_count_ == 0; }
+  /// Returns true if a datagram waits that is not on kReservedChannel.
+  [[nodiscard]] bool has_application_datagrams() const;
   /// Returns true if the queue has too many datagrams to take a batch behind `bytes_ahead`.
   [[nodiscard]] bool is_full(std::size_t bytes_ahead) const;
   /// Returns the UDP payload bytes of the queued packets that have `priority` or a higher one.

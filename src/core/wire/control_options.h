@@ -96,6 +96,7 @@ enum class Phase : std::uint8_t {
   leaving,    ///< The robot has transmitted its last datagram on it.
   flushed,    ///< The gateway has settled or given up each of those datagrams.
   switching,  ///< The robot asks the gateway to accept no more datagrams for it.
+  relaying,   ///< The gateway has transmitted the last datagram of its applications.
   finished,   ///< The gateway has transmitted its last datagram.
 };
 constexpr EnumRange<Phase> get_enum_range(Phase /*value*/) { return {.last = Phase::finished}; }

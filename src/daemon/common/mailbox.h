@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <limits>
 #include <memory>
 #include <mutex>
@@ -27,10 +28,11 @@ class Mailbox {
   /// The descriptor is readable while messages are waiting.
   [[nodiscard]] int get_descriptor() const { return notifier_.get_descriptor(); }
 
-  /// Returns false, and discards `message`, if the mailbox is full.
-  bool post_message(const Message& message) {
+  /// Returns false, and discards `message`, if the mailbox is full or has `max_size` messages.
+  bool post_message(const Message& message,
+                    std::size_t max_size = std::numeric_limits<std::size_t>::max()) {
     std::unique_lock lock{mutex_};
-    if (waiting_.size() >= capacity_) {
+    if (waiting_.size() >= std::min(capacity_, max_size)) {
       return false;
     }
     waiting_.push_back(message);

@@ -14,6 +14,7 @@ namespace mpdgram::daemon {
 namespace {
 
 constexpr std::string_view kSupervisorField = "supervisor";
+constexpr std::string_view kObserverField = "observer";
 
 }  // namespace
 
@@ -26,10 +27,16 @@ Result<Peer> parse_peer_line(std::string_view line, PeerFileKind kind) {
   const std::vector<std::string> fields = split_peer_fields(line);
   PeerRole role = PeerRole::robot;
   if (kind == PeerFileKind::operators) {
-    if (fields.size() != 2 && (fields.size() != 3 || fields.back() != kSupervisorField)) {
-      return make_error("expected NAME PUBLIC_KEY, or NAME PUBLIC_KEY {}", kSupervisorField);
+    if (fields.size() == 2) {
+      role = PeerRole::operator_station;
+    } else if (fields.size() == 3 && fields.back() == kSupervisorField) {
+      role = PeerRole::supervisor;
+    } else if (fields.size() == 3 && fields.back() == kObserverField) {
+      role = PeerRole::observer;
+    } else {
+      return make_error("expected NAME PUBLIC_KEY, or NAME PUBLIC_KEY {} or {}", kSupervisorField,
+                        kObserverField);
     }
-    role = fields.size() == 3 ? PeerRole::supervisor : PeerRole::operator_station;
   } else if (fields.size() != 2) {
     return make_error("expected the two fields NAME PUBLIC_KEY");
   }
@@ -46,8 +53,11 @@ bool is_incomplete_peer_line(std::string_view line, PeerFileKind kind) {
     return fields.size() == 1;  // The start of an e-mail address need not be a name.
   }
   if (fields.size() == 3) {
+    const auto is_start_of = [&](std::string_view role) {
+      return fields[2] != role && role.starts_with(fields[2]);
+    };
     return kind == PeerFileKind::operators && parse_public_key(fields[1]) &&
-           fields[2] != kSupervisorField && kSupervisorField.starts_with(fields[2]);
+           (is_start_of(kSupervisorField) || is_start_of(kObserverField));
   }
   return fields.size() == 1 || (fields.size() == 2 && fields[1].size() < crypto::kKeyTextSize &&
                                 fields[1].find_first_not_of(kBase64Digits) == std::string::npos);
@@ -75,8 +85,9 @@ std::string format_peers(const std::vector<Peer>& peers, PeerFileKind kind) {
   std::string text;
   for (const Peer& peer : peers) {
     if (get_file_kind(peer) == kind) {
-      text += fmt::format("{} {} {}\n", peer.name, to_string(peer.public_key),
-                          peer.role == PeerRole::supervisor ? kSupervisorField : "");
+      text += fmt::format("{} {} {}{}\n", peer.name, to_string(peer.public_key),
+                          peer.role == PeerRole::supervisor ? kSupervisorField : "",
+                          peer.role == PeerRole::observer ? kObserverField : "");
     }
   }
   return text;

@@ -95,7 +95,7 @@ class GatewayDaemon {
 
   Result<void> add_service(std::unique_ptr<api::InternalGateway> gateway) {
     return RelayMailbox::open(takeover::kWorkerQueueCapacity).and_then([&](auto mailbox) {
-      context_.mailboxes.push_back(std::move(mailbox));
+      context_.relay.mailboxes.push_back(std::move(mailbox));
       Worker& worker = supervisor_.get_worker(services_.size());
       auto service = std::make_unique<GatewayService>(context_, services_.size(),
                                                       std::move(gateway), worker.get_poller());

@@ -19,11 +19,11 @@
 namespace mpdgram::daemon {
 
 /// What the workers of a gateway have in common. It is used only when a robot connects or closes,
-/// and for robots that an operator has taken over.
+/// and for operators' requests and commands.
 struct GatewayContext {
   const GatewayServiceConfig& config;
   SharedChannelState channels;
-  RelayMailboxes mailboxes;
+  SharedRelayState relay;
   std::shared_ptr<ClientListener> clients;
   std::shared_ptr<CloseHistory> closes =
       std::make_shared<CloseHistory>(config.endpoint.state_directory);
@@ -91,7 +91,7 @@ class GatewayService final : public Service, public PeerSender {
   ChannelCounters other_counters_;
   PortSet ports_{*this, poller_, PortSet::Peers::many};
   PortHost host_{ports_, other_counters_};
-  MailboxBus bus_{context_.mailboxes, worker_index_};
+  MailboxBus bus_{context_.relay, worker_index_};
   takeover::Relay relay_{*gateway_, bus_, host_};
 };
 

@@ -15,6 +15,7 @@ namespace mpdgram::daemon {
 namespace {
 
 constexpr std::uint64_t kRobotToken = kPortTokenCount;
+constexpr std::uint64_t kLeaseTimerToken = kRobotToken + 1;
 
 takeover::LeaseServerConfig make_lease_config(const RobotServiceConfig& config,
                                               const takeover::RobotIdentity& identity) {
@@ -35,8 +36,9 @@ takeover::LeaseServerConfig make_lease_config(const RobotServiceConfig& config,
 class RobotService final : public Service, public PeerSender, public DaemonControl {
  public:
   RobotService(const RobotServiceConfig& config, const takeover::RobotIdentity& identity,
-               std::unique_ptr<api::InternalRobot> robot, io::Poller& poller)
+               std::unique_ptr<api::InternalRobot> robot, io::Poller& poller, io::Timer timer)
       : config_(config),
+        timer_(std::move(timer)),
         robot_(std::move(robot)),
         ports_(*this, poller, PortSet::Peers::single),
         state_{.change_time = robot_->get_time()},
@@ -55,7 +57,7 @@ class RobotService final : public Service, public PeerSender, public DaemonContr
   }
 
   void handle_readable(std::uint64_t token) override {
-    if (token == kRobotToken) {
+    if (token == kRobotToken || token == kLeaseTimerToken) {
       process_endpoint(
           *robot_,
           [this](const Delivery& delivery) {
@@ -63,6 +65,7 @@ class RobotService final : public Service, public PeerSender, public DaemonContr
             lease_.handle_delivery(delivery);
           },
           [this](const Event& event) { handle_event(event); });
+      handle_lease_timeout();
       ports_.flush();
     } else {
       ports_.handle_readable(token);
@@ -115,6 +118,19 @@ class RobotService final : public Service, public PeerSender, public DaemonContr
   [[nodiscard]] bool is_closed() const override { return robot_->is_closed(); }
 
  private:
+  /// Also rearms the timer, which is readable until then.
+  void handle_lease_timeout() {
+    if (std::min(timer_expiry_, lease_.get_next_timeout()) == kNever) {
+      return;
+    }
+    const TimePoint now = robot_->get_time();
+    lease_.handle_timeout(now);
+    if (const TimePoint expiry = lease_.get_next_timeout();
+        std::exchange(timer_expiry_, expiry) != expiry) {
+      timer_.set_expiry(now, expiry);
+    }
+  }
+
   void handle_event(const Event& event) {
     const std::string& gateway_name = robot_->get_peer(event.peer)->name;
     state_.handle_event(event, gateway_name);
@@ -127,6 +143,8 @@ class RobotService final : public Service, public PeerSender, public DaemonContr
   }
 
   const RobotServiceConfig& config_;
+  io::Timer timer_;
+  TimePoint timer_expiry_ = kNever;
   std::unique_ptr<api::InternalRobot> robot_;
   PortSet ports_;
   ConnectionSnapshot state_;
@@ -142,15 +160,18 @@ class RobotService final : public Service, public PeerSender, public DaemonContr
 Result<void> run_robot(const RobotServiceConfig& config) {
   auto supervisor = Supervisor::open(DaemonRole::robot, 1);
   auto robot = api::open_socket_robot(config.endpoint, io::Clock{});
-  return check_all(supervisor, robot)
+  auto timer = io::Timer::open();
+  return check_all(supervisor, robot, timer)
       .and_then([&] { return make_robot_identity(config.endpoint.state_directory); })
       .and_then([&](const takeover::RobotIdentity& identity) {
         Worker& worker = supervisor->get_worker(0);
         const int descriptor = (*robot)->get_descriptor();
+        const int timer_descriptor = timer->get_descriptor();
         auto service = std::make_unique<RobotService>(config, identity, std::move(*robot),
-                                                      worker.get_poller());
+                                                      worker.get_poller(), std::move(*timer));
         return check_all(service->open_ports(),
-                         worker.get_poller().add_descriptor(descriptor, kRobotToken))
+                         worker.get_poller().add_descriptor(descriptor, kRobotToken),
+                         worker.get_poller().add_descriptor(timer_descriptor, kLeaseTimerToken))
             .map([&] { worker.set_service(std::move(service)); });
       })
       .and_then([&] {

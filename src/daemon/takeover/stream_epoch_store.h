@@ -6,7 +6,7 @@
 
 namespace mpdgram::daemon {
 
-/// Keeps takeover::RelayReceiver::get_raised_epoch of one operator and one robot across restarts.
+/// Keeps the latest epoch of one operator and one robot across restarts.
 ///
 /// Shared memory survives a crash and a lost disk. The file in the state directory survives a
 /// reboot or a new container, which the operator's applications can outlive.

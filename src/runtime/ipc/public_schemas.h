@@ -22,7 +22,7 @@ constexpr wire::EnumRange<ErrorCode> get_enum_range(ErrorCode /*value*/) {
   return {.last = ErrorCode::system, .fallback = ErrorCode::system};
 }
 constexpr wire::EnumRange<PeerRole> get_enum_range(PeerRole /*value*/) {
-  return {.last = PeerRole::supervisor, .fallback = PeerRole::robot};
+  return {.last = PeerRole::observer, .fallback = PeerRole::robot};
 }
 constexpr wire::EnumRange<AddressFamily> get_enum_range(AddressFamily /*value*/) {
   return {.last = AddressFamily::ipv6, .fallback = AddressFamily::unspecified};

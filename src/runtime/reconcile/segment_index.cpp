@@ -136,8 +136,9 @@ class SegmentIndexer {
       add_key_alias(log_index_, key.gateway_key, cursors_.begin()->second.key.gateway_key);
     }
     // A gateway logs get_qualified_name, which has no slash for a robot.
-    if (role == Role::gateway && (record.peer_name.starts_with("operator/") ||
-                                  record.peer_name.starts_with("supervisor/"))) {
+    if (role == Role::gateway &&
+        (record.peer_name.starts_with("operator/") || record.peer_name.starts_with("supervisor/") ||
+         record.peer_name.starts_with("observer/"))) {
       log_index_.operator_keys.insert(key.robot_key);
     }
     cursors_[record.connection_id].key = key;

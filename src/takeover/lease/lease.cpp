@@ -26,7 +26,8 @@ std::optional<StoredGrant> Lease::get_stored_grant(TimePoint now) const {
                      std::chrono::ceil<StoredExpiryUnit>(grant_.expiry), is_held(now)};
 }
 
-void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request) {
+void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request,
+                           std::uint64_t settled_count) {
   if (!is_held(now)) {
     record_end(LeaseEndReason::expired);
   }
@@ -38,9 +39,11 @@ void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseReques
   if (request.action == LeaseAction::query || !is_granted_to(request)) {
     return;
   }
-  grant_.commands.handle_request(request);
+  grant_.arrived_count = grant_.arrived_count.value_or(request.command_count);
+  grant_.missed_count =
+      request.command_count - std::min(request.command_count, *grant_.arrived_count);
   if (request.action == LeaseAction::release &&
-      grant_.commands.has_settled(request.command_count)) {
+      std::max(settled_count, request.state.expired_command_count) >= request.command_count) {
     record_end(LeaseEndReason::released);
     grant_.session.reset();
     grant_.expiry = TimePoint::min();
@@ -62,7 +65,11 @@ void Lease::record_end(LeaseEndReason reason) {
 void Lease::handle_reconnect(TimePoint now) { reservation_end_ = now + kReservationDuration; }
 
 bool Lease::admit_command(TimePoint now, const Command& command) {
-  return is_held(now) && command.session == grant_.session && grant_.commands.add_command(command);
+  const bool is_admitted = is_held(now) && command.session == grant_.session;
+  if (is_admitted && grant_.arrived_count) {
+    ++*grant_.arrived_count;
+  }
+  return is_admitted;
 }
 
 LeaseStatus Lease::get_status(TimePoint now) const {
@@ -72,7 +79,7 @@ LeaseStatus Lease::get_status(TimePoint now) const {
           .session = grant_.session.value_or(SessionId{}),
           .remaining_time = std::chrono::ceil<Milliseconds>(std::max(grant_.expiry, now) - now),
           .is_supervisor = grant_.is_supervisor,
-          .missed_command_count = grant_.commands.get_missed_count(),
+          .missed_command_count = grant_.missed_count,
           .operator_name = grant_.operator_name,
           .end_count = end_count_ + (has_expired ? 1 : 0),
           .end_reason = has_expired ? LeaseEndReason::expired : end_reason_};

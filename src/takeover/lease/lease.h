@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "takeover/lease/command_ledger.h"
+#include "takeover/control_message.h"
 
 namespace mpdgram::takeover {
 
@@ -38,14 +38,13 @@ class Lease {
   /// Applies `request`, which the operator sent at or after `send_time`. The lease runs from
   /// `send_time`, so a delayed request cannot prolong it. A supervisor preempts any holder that is
   /// not a supervisor. A release is a renewal while commands before it can still arrive.
-  void handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request);
+  /// `settled_count` of the commands of `request.session` were delivered or are in gaps.
+  void handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request,
+                      std::uint64_t settled_count = 0);
   /// Gives the latest holder time to renew a lease that expired while no request could arrive.
   void handle_reconnect(TimePoint now);
-  /// Returns true, and counts `command`, if its session holds the lease and no later command of its
-  /// subchannel has arrived.
+  /// Returns true, and counts `command`, if its session holds the lease.
   [[nodiscard]] bool admit_command(TimePoint now, const Command& command);
-  /// Returns true if a command of the holder was found to be lost since the previous call.
-  [[nodiscard]] bool take_command_loss() { return grant_.commands.take_loss(); }
 
   /// The name in the result is valid until the next call of handle_request.
   [[nodiscard]] LeaseStatus get_status(TimePoint now) const;
@@ -63,7 +62,9 @@ class Lease {
     std::string operator_name;
     bool is_supervisor = false;
     TimePoint expiry = TimePoint::min();
-    CommandLedger commands;
+    /// The commands that have arrived, or that preceded the first request to this process.
+    std::optional<std::uint64_t> arrived_count;
+    std::uint64_t missed_count = 0;
   };
 
   [[nodiscard]] bool is_granted_to(const LeaseRequest& request) const {

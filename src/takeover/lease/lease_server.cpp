@@ -13,6 +13,8 @@ constexpr Duration kShutdownTimeout = std::chrono::seconds{1};
 constexpr Duration kMinPauseDuration = 2 * kTickInterval;
 /// No request may follow an expiry, so this many ticks state it to the gateway.
 constexpr Duration kExpiryReportDuration = 3 * kTickInterval;
+/// An observed channel keeps its headers for one to two times this after the latest request.
+constexpr Duration kObservationTimeout = std::chrono::seconds{5};
 constexpr Duration kStatusRepeatInterval = std::chrono::milliseconds{20};
 
 }  // namespace
@@ -31,6 +33,8 @@ LeaseServer::LeaseServer(LeaseServerConfig config, api::InternalRobot& robot, Ho
           [this](const EventRecord& record) { robot_.record_event(std::nullopt, record); }) {
   if (stored_grant_) {
     lease_.restore_grant(robot_.get_time(), *stored_grant_);
+    commands_.reset_stream({});
+    is_stream_inherited_ = true;
   }
 }
 
@@ -39,13 +43,13 @@ void LeaseServer::handle_delivery(const Delivery& delivery) {
   const std::string& gateway_name = robot_.get_peer(delivery.peer)->name;
   detect_pause(now);
   apply_lease_change(now);
+  arrived_end_ = delivery.epoch == epoch_ ? delivery.sequence + 1 : arrived_end_;
   if (delivery.channel != kControlChannel) {
     const bool is_exempt = std::ranges::count(config_.lease.exempt_channels, delivery.channel) > 0;
     if (is_exempt || !lease_.is_held(now)) {
-      batches_.record_delivery(delivery);
-      host_.write_delivery(delivery, gateway_name);
+      writer_.write_gateway_datagram(now, delivery, gateway_name);
     } else {
-      drop_command(now, delivery);
+      drop_command(delivery);
     }
     return;
   }
@@ -63,8 +67,6 @@ void LeaseServer::handle_delivery(const Delivery& delivery) {
     handle_request(now, delivery, *request);
   } else if (const auto* loss = std::get_if<RelayedLoss>(&*message)) {
     robot_.report_loss(loss->epoch, loss->first_sequence, loss->count);
-  } else if (std::holds_alternative<RelayedGap>(*message)) {
-    gaps_.write_gap(now, delivery, gateway_name);
   }
 }
 
@@ -72,26 +74,54 @@ void LeaseServer::handle_command(TimePoint now, const Delivery& delivery, const 
   const bool is_admitted = lease_.admit_command(now, command);
   recorder_.handle_command(command, delivery.receipt, is_admitted);
   if (!is_admitted) {
-    drop_command(now, delivery);
+    drop_command(delivery);
     return;
   }
-  gaps_.handle_command(now, delivery, command.interval, lease_.take_command_loss(),
-                       robot_.get_peer(delivery.peer)->name);
+  if (std::exchange(is_stream_inherited_, false) && command.number > 0) {
+    writer_.write_gap(0, {0, 1}, get_holder_name());  // For those that the restart may have lost.
+  }
   Delivery unwrapped = delivery;
-  unwrapped.channel = command.channel;
   unwrapped.payload = command.payload;
-  unwrapped.starts_batch = command.starts_batch;
-  unwrapped.ends_batch = command.ends_batch;
-  if (batches_.is_interrupted(unwrapped, command.subchannel)) {
-    gaps_.write_gap(now, delivery, robot_.get_peer(delivery.peer)->name);
+  commands_.insert_datagram(now, command.header, std::move(unwrapped));
+}
+
+/// The lease may have expired while the command has waited.
+void LeaseServer::write_command(const Delivery& delivery) {
+  if (!lease_.is_held(robot_.get_time())) {
+    drop_command(delivery);
     return;
   }
-  batches_.record_delivery(unwrapped, command.subchannel);
-  unwrapped.receipt.set_drop_tally(unconsumed_commands_);
-  host_.write_delivery(unwrapped, get_holder_name());
+  delivery.receipt.set_drop_tally(unconsumed_commands_);
+  writer_.write_command(delivery, get_holder_name());
+}
+
+void LeaseServer::handle_timeout(TimePoint now) {
+  commands_.handle_timeout(now);
+  writer_.handle_timeout(now);
 }
 
 void LeaseServer::handle_event(const Event& event) {
+  const TimePoint now = robot_.get_time();
+  if (const auto* gap = std::get_if<Gap>(&event.detail)) {
+    // The stream has its own gaps, and a lost control message is none.
+    if (!lease_.is_held(now) || !config_.lease.exempt_channels.empty()) {
+      writer_.write_gap(event.epoch, *gap, robot_.get_peer(event.peer)->name);
+    }
+    return;
+  }
+  if (std::holds_alternative<Reset>(event.detail)) {
+    // No datagram may follow its connection's Reset, and none need wait for that connection.
+    commands_.flush_datagrams(now);
+    writer_.handle_timeout(now);
+    writer_.end_connection(event.epoch);
+    is_connected_ = is_connected_ && event.epoch != epoch_;
+    if (!std::get<Reset>(event.detail).is_planned_move) {
+      uplink_.abandon_other_routes(is_connected_ ? get_route() : RouteId{});
+    }
+  } else if (std::holds_alternative<Connected>(event.detail)) {
+    writer_.start_connection(event.peer, event.epoch);
+    writer_.handle_timeout(now);
+  }
   host_.write_event(event, robot_.get_peer(event.peer)->name);
   if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
     const auto relayed_count = relayed_ids_.count_members(report->first_send_id, report->count);
@@ -106,22 +136,19 @@ void LeaseServer::handle_event(const Event& event) {
     }
     return;
   }
-  const TimePoint now = robot_.get_time();
-  if (const auto* gap = std::get_if<Gap>(&event.detail)) {
-    gaps_.record_gap(now, event.epoch, *gap);
-  } else if (std::holds_alternative<Reset>(event.detail)) {
-    is_connected_ = is_connected_ && event.epoch != epoch_;
-    previous_epoch_ = 0;
-  }
   if (event.detail == EventDetail{Reachability{true}}) {
     handle_reconnect(now);
   } else if (std::holds_alternative<Connected>(event.detail)) {
-    previous_epoch_ = std::exchange(is_connected_, true) ? epoch_ : Epoch{};
+    if (!std::exchange(is_connected_, true)) {
+      first_epoch_ = event.epoch;
+      uplink_.abandon_other_routes(RouteId{std::uint64_t{event.epoch}});
+    }
     epoch_ = event.epoch;
+    arrived_end_ = 0;
     handle_reconnect(now);
     apply_lease_change(now);
     is_status_due_ = true;
-    if (stored_grant_ || now < displacement_expiry_) {
+    if (stored_grant_ || has_subscribers() || now < displacement_expiry_) {
       send_status(now);
     }
   } else if (event.detail == EventDetail{Reset{ResetReason::superseded}} && event.epoch == epoch_) {
@@ -135,7 +162,11 @@ void LeaseServer::handle_tick(TimePoint now) {
   detect_pause(now);
   apply_lease_change(now);
   moves_.update_state(now, lease_.is_held(now), stored_grant_.has_value());
-  batches_.expire_batches(now);
+  if (now >= observation_expiry_) {
+    observation_expiry_ = now + kObservationTimeout;
+    observed_channels_ = std::exchange(next_observed_channels_, {});
+  }
+  handle_timeout(now);
   repeat_status(now);
   continue_shutdown(now);
 }
@@ -161,11 +192,16 @@ SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
   if (shutdown_deadline_ != kNever) {
     return tl::unexpected{Refusal{RefusalReason::not_connected}};
   }
-  if (is_status_due_ && !get_holder_name().empty()) {
+  if (is_status_due_ && has_subscribers()) {
     repeat_status(robot_.get_time());
   }
-  SendResult result = robot_.send_batch(batch, options);
+  const bool is_relayed =
+      operator_channels_[options.channel] || observed_channels_[options.channel];
+  SendResult result =
+      is_relayed ? send_stream_batch(batch, options) : robot_.send_batch(batch, options);
   if (result) {
+    // A datagram without a header also has an index, so that a subscriber gets a gap for it.
+    uplink_.record_batch(robot_.get_time(), get_route(), options, batch.size());
     pending_outcome_count_ += batch.size();
   }
   if (operator_channels_[options.channel]) {
@@ -176,6 +212,22 @@ SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
     }
   }
   return result;
+}
+
+SendResult LeaseServer::send_stream_batch(Batch batch, SendOptions options) {
+  // The endpoint's limit includes more room than the header takes.
+  if (std::ranges::any_of(batch,
+                          [](Payload payload) { return payload.size() > kMaxMessageSize; })) {
+    return robot_.send_batch(batch, options);
+  }
+  options.subchannel %= kSubchannelCount;
+  options.has_relay_header = true;
+  std::vector<EncodedMessage> datagrams;
+  for (const StreamHeader& header :
+       uplink_.make_headers(robot_.get_time(), get_route(), options, batch.size())) {
+    datagrams.push_back(prepend_stream_header(header, batch[datagrams.size()]));
+  }
+  return robot_.send_batch(std::vector<Payload>{datagrams.begin(), datagrams.end()}, options);
 }
 
 SendRate LeaseServer::get_send_rate() const {
@@ -190,11 +242,16 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
   control_options_ = make_control_options(delivery.deadline - delivery.capture_time);
   const auto age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
   request_age_ = age - std::min(age, request.gateway_age);
-  lease_.handle_request(now, delivery.capture_time, request);
+  const bool is_of_stream = stored_grant_ && stored_grant_->session == request.session;
+  if (is_of_stream) {
+    commands_.handle_progress(now, request.state.progress);
+  }
+  lease_.handle_request(now, delivery.capture_time, request,
+                        is_of_stream ? commands_.get_settled_count() : 0);
   recorder_.handle_request(request, lease_.is_held_by(now, request));
-  gaps_.handle_control_message(now, delivery, lease_.take_command_loss(),
-                               robot_.get_peer(delivery.peer)->name);
   apply_lease_change(now);
+  next_observed_channels_ |= make_channel_set(request.observed_channels);
+  observed_channels_ |= next_observed_channels_;
   send_status(now);
   if (lease_.is_held_by(now, request)) {
     health_.update_health(now, request.health);
@@ -216,9 +273,9 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
   moves_.update_state(now, lease_.is_held(now), stored_grant_.has_value());
 }
 
-void LeaseServer::drop_command(TimePoint now, const Delivery& delivery) {
+void LeaseServer::drop_command(const Delivery& delivery) {
   host_.count_drops(HostDropReason::not_lease_holder, 1);
-  gaps_.write_gap(now, delivery, robot_.get_peer(delivery.peer)->name);
+  writer_.write_gap(delivery.epoch, {delivery.sequence, 1}, robot_.get_peer(delivery.peer)->name);
 }
 
 /// A pause keeps requests from the lease as an outage does, but causes no event.
@@ -239,6 +296,10 @@ void LeaseServer::apply_lease_change(TimePoint now) {
         view_.get_holder_name().empty()) {
       // The lease expired before this process could see it.
       view_.log_end(grant->operator_name, grant->is_supervisor, LeaseEndReason::expired);
+    }
+    if (!grant || !stored_grant_ || grant->session != stored_grant_->session) {
+      commands_.reset_stream(~ChannelSet{});
+      is_stream_inherited_ = false;
     }
     stored_grant_ = std::move(grant);
     config_.store_grant(stored_grant_);
@@ -268,9 +329,18 @@ void LeaseServer::count_refusal(RefusalReason reason, std::uint64_t count) {
   drops_.count_drops(Direction::uplink, to_miss_cause(reason, MissCause::robot_link_full), count);
 }
 
+std::uint32_t LeaseServer::get_sequence_excess() const {
+  const auto [epoch, end] = writer_.get_renumbered_end();
+  return epoch == epoch_ && end > arrived_end_
+             ? static_cast<std::uint32_t>(std::min<std::uint64_t>(end - arrived_end_, UINT32_MAX))
+             : 0;
+}
+
 void LeaseServer::repeat_status(TimePoint now) {
-  if (is_connected_ && (lease_.is_held(now) ? is_status_due_ : now < announced_expiry_) &&
-      now >= status_time_ + kStatusRepeatInterval) {
+  const bool is_due =
+      (is_status_due_ && has_subscribers()) ||
+      (!lease_.is_held(now) && (now < announced_expiry_ || get_sequence_excess() > 0));
+  if (is_connected_ && is_due && now >= status_time_ + kStatusRepeatInterval) {
     send_status(now);
   }
 }
@@ -283,10 +353,15 @@ void LeaseServer::send_status(TimePoint now) {
   }
   status.request_age = request_age_;
   status.has_duplicate = now < displacement_expiry_;
-  status.previous_epoch = previous_epoch_;
+  status.first_epoch = first_epoch_;
   status.uplink_lifetime = std::chrono::floor<Milliseconds>(config_.uplink_lifetime);
   status.exempt_channels = config_.lease.exempt_channels;
-  status.awaits_readiness = moves_.awaits_readiness();
+  // During a lease, only the datagrams of an exempt channel need the connection's numbers.
+  if (!status.is_held() || !config_.lease.exempt_channels.empty()) {
+    status.sequence_excess = get_sequence_excess();
+  }
+  status.observed_channels = list_channels(observed_channels_);
+  status.progress = uplink_.collect_progress(now);
   send_message(status);  // The answer to the operator's next request replaces a refused status.
 }
 

@@ -3,15 +3,16 @@
 #include <functional>
 
 #include "api/internal_endpoint.h"
-#include "takeover/batch_guard.h"
 #include "takeover/drop_counters.h"
-#include "takeover/lease/command_gap_writer.h"
 #include "takeover/lease/command_recorder.h"
+#include "takeover/lease/downlink_writer.h"
 #include "takeover/lease/lease.h"
 #include "takeover/lease/move_coordinator.h"
 #include "takeover/lease/relayed_send_ids.h"
 #include "takeover/lease_policy.h"
 #include "takeover/lease_view.h"
+#include "takeover/stream/stream_receiver.h"
+#include "takeover/stream/stream_sender.h"
 
 namespace mpdgram::takeover {
 
@@ -38,6 +39,11 @@ class LeaseServer {
   /// Also passes `event` to the applications.
   void handle_event(const Event& event);
   void handle_tick(TimePoint now);
+  /// Must be called at get_next_timeout, and after each run of the endpoint unless that is kNever.
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min(commands_.get_next_timeout(), writer_.get_next_timeout());
+  }
   /// Starts an orderly shutdown, which is complete when the endpoint is closed.
   ///
   /// A driven robot obeys its operator while it collects the outcomes of its own datagrams, and
@@ -57,12 +63,19 @@ class LeaseServer {
  private:
   void handle_command(TimePoint now, const Delivery& delivery, const Command& command);
   void handle_request(TimePoint now, const Delivery& delivery, const LeaseRequest& request);
-  void drop_command(TimePoint now, const Delivery& delivery);
+  void write_command(const Delivery& delivery);
+  void drop_command(const Delivery& delivery);
+  [[nodiscard]] SendResult send_stream_batch(Batch batch, SendOptions options);
+  [[nodiscard]] bool has_subscribers() const {
+    return !get_holder_name().empty() || observed_channels_.any();
+  }
+  [[nodiscard]] RouteId get_route() const { return RouteId{std::uint64_t{epoch_}}; }
   void detect_pause(TimePoint now);
   void handle_reconnect(TimePoint now);
   void apply_lease_change(TimePoint now);
   void continue_shutdown(TimePoint now);
   void count_refusal(RefusalReason reason, std::uint64_t count);
+  [[nodiscard]] std::uint32_t get_sequence_excess() const;
   void repeat_status(TimePoint now);
   void send_status(TimePoint now);
   bool send_message(const ControlMessage& message);
@@ -73,18 +86,28 @@ class LeaseServer {
   Lease lease_;
   std::optional<StoredGrant> stored_grant_ = config_.previous_grant;
   LeaseView view_;
-  CommandGapWriter gaps_{host_};
-  BatchGuard batches_;
-  MoveCoordinator moves_{robot_, !config_.lease.exempt_channels.empty()};
+  DownlinkWriter writer_{robot_, host_};
+  StreamReceiver commands_{std::bind_front(&LeaseServer::write_command, this),
+                           [this](std::uint64_t count) {
+                             writer_.write_gap(0, {0, count}, get_holder_name());
+                           }};
+  /// The previous process has had the first commands of `commands_`, and this one none yet.
+  bool is_stream_inherited_ = false;
+  StreamSender uplink_;
+  MoveCoordinator moves_{robot_};
   CommandRecorder recorder_{robot_, config_.identity.instance};
   HealthReporter health_{host_, "robot"};
   std::optional<SendRate> operator_rate_;
   DropCounters drops_;
   api::DropTally unconsumed_commands_;
-  ChannelSet operator_channels_;  ///< Those that the holder's applications read.
+  ChannelSet operator_channels_;       ///< Those that the holder's applications read.
+  ChannelSet observed_channels_;       ///< Those that a recent request has named.
+  ChannelSet next_observed_channels_;  ///< Replaces them at `observation_expiry_`.
+  TimePoint observation_expiry_ = TimePoint::min();
   RelayedSendIds relayed_ids_;
-  Epoch epoch_ = 0;           ///< Of the latest connection.
-  Epoch previous_epoch_ = 0;  ///< See LeaseStatus.
+  Epoch epoch_ = 0;                 ///< Of the latest connection.
+  SequenceNumber arrived_end_ = 0;  ///< Follows the latest datagram of that connection.
+  Epoch first_epoch_ = 0;           ///< See LeaseStatus.
   bool is_connected_ = false;
   /// No request has arrived on the latest connection, so its gateway may have no status.
   bool is_status_due_ = false;

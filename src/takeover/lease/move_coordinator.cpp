@@ -12,7 +12,6 @@ constexpr Duration kOperatorSearchTimeout = std::chrono::seconds{10};
 
 void MoveCoordinator::handle_holder_request(TimePoint now, const LeaseRequest& request) {
   contact_time_ = request.state.is_searching ? contact_time_ : now;
-  is_holder_ready_ = request.state.is_ready_for_move;
 }
 
 void MoveCoordinator::set_preemption_pending(TimePoint now, bool is_pending) {
@@ -29,10 +28,7 @@ void MoveCoordinator::update_state(TimePoint now, bool is_held, bool has_grant) 
   if (std::exchange(contact_, contact) != contact) {
     robot_.set_operator_contact(contact);
   }
-  is_holder_ready_ = is_holder_ready_ && awaits_readiness();
-  const bool is_permitted =
-      now >= preemption_end_time_ &&
-      (!has_exempt_channels_ || contact != OperatorContact::established || is_holder_ready_);
+  const bool is_permitted = now >= preemption_end_time_;
   if (std::exchange(is_move_permitted_, is_permitted) != is_permitted) {
     robot_.set_move_permitted(is_permitted);
   }

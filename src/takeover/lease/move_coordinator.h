@@ -10,8 +10,7 @@ namespace mpdgram::takeover {
 class MoveCoordinator {
  public:
   /// `robot` must outlive this object.
-  MoveCoordinator(api::InternalRobot& robot, bool has_exempt_channels)
-      : robot_(robot), has_exempt_channels_(has_exempt_channels) {}
+  explicit MoveCoordinator(api::InternalRobot& robot) : robot_(robot) {}
 
   void handle_holder_request(TimePoint now, const LeaseRequest& request);
   /// A gateway keeps its downlink open only for the holder's commands, and a supervisor's begin
@@ -22,15 +21,8 @@ class MoveCoordinator {
   /// Call it on every tick, and after every request. `has_grant` is false after a release.
   void update_state(TimePoint now, bool is_held, bool has_grant);
 
-  /// See LeaseStatus::awaits_readiness.
-  [[nodiscard]] bool awaits_readiness() const {
-    return has_exempt_channels_ && robot_.is_preparing_move();
-  }
-
  private:
   api::InternalRobot& robot_;
-  bool has_exempt_channels_;
-  bool is_holder_ready_ = false;
   bool is_move_permitted_ = true;
   OperatorContact contact_ = OperatorContact::none;
   TimePoint preemption_end_time_ = TimePoint::min();

@@ -1,1 +1,1 @@
-mpdgram_add_module(takeover_operator DEPENDS mpdgram_takeover)
+mpdgram_add_module(takeover_operator DEPENDS mpdgram_takeover_stream)

@@ -25,20 +25,14 @@ void append_command(std::vector<Range>& ranges, Range range, SendId send_id, con
 
 }  // namespace
 
-std::vector<EncodedMessage> CommandTracker::encode_commands(TimePoint now, Batch batch,
+std::vector<EncodedMessage> CommandTracker::encode_commands(const Link& link, Batch batch,
                                                             const SendOptions& options) const {
-  const auto entry =
-      predecessors_.find(get_command_subchannel(options.channel, options.subchannel));
-  Predecessor predecessor = entry == predecessors_.end() ? Predecessor{0, now} : entry->second;
   std::vector<EncodedMessage> commands;
-  for (std::size_t index = 0; index < batch.size(); ++index) {
-    const std::uint64_t number = command_count_ + index;
-    const auto interval = std::chrono::floor<CommandInterval>(
-        std::min<Duration>(now - predecessor.send_time, CommandInterval::max()));
-    commands.push_back(encode_control_message(
-        Command{session_, number, options.channel, batch[index], options.subchannel,
-                predecessor.end, index == 0, index + 1 == batch.size(), interval}));
-    predecessor = {number + 1, now};
+  for (const StreamHeader& header :
+       stream_.make_headers(link.endpoint.get_time(), link.route, options, batch.size())) {
+    const std::size_t index = commands.size();
+    commands.push_back(
+        encode_control_message(Command{session_, command_count_ + index, header, batch[index]}));
   }
   return commands;
 }
@@ -52,8 +46,7 @@ void CommandTracker::add_commands(const Link& link, SendId first_send_id, std::s
                                        advance_token(options.token, index), deadline};
   }
   command_count_ += count;
-  predecessors_[get_command_subchannel(options.channel, options.subchannel)] = {
-      command_count_, link.endpoint.get_time()};
+  stream_.record_batch(link.endpoint.get_time(), link.route, options, count);
   latest_deadline_ = std::max(latest_deadline_, deadline);
   deadlines_.emplace_back(latest_deadline_, command_count_);
 }
@@ -88,13 +81,6 @@ std::vector<OutcomeReport> CommandTracker::abandon_commands(const Link* link) {
     }
   }
   return reports;
-}
-
-bool CommandTracker::has_pending_outcomes(const Link* link) const {
-  const auto commands = links_.find(link);
-  return commands != links_.end() && std::ranges::any_of(commands->second, [](const auto& entry) {
-           return !entry.second.has_outcome;
-         });
 }
 
 PendingCommands CommandTracker::get_pending_commands(Epoch epoch) const {

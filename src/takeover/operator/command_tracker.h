@@ -6,6 +6,7 @@
 
 #include "base/command_range.h"
 #include "takeover/operator/link.h"
+#include "takeover/stream/stream_sender.h"
 
 namespace mpdgram::takeover {
 
@@ -17,7 +18,7 @@ class CommandTracker {
   explicit CommandTracker(SessionId session) : session_(session) {}
 
   /// Returns the next commands. `options` are the application's.
-  [[nodiscard]] std::vector<EncodedMessage> encode_commands(TimePoint now, Batch batch,
+  [[nodiscard]] std::vector<EncodedMessage> encode_commands(const Link& link, Batch batch,
                                                             const SendOptions& options) const;
   /// Notes that `link` has accepted those `count` commands.
   void add_commands(const Link& link, SendId first_send_id, std::size_t count,
@@ -29,7 +30,6 @@ class CommandTracker {
   [[nodiscard]] std::vector<LossHint> handle_hint(const Link& link, const LossHint& hint);
   /// Returns `unknown` for all commands on `link` that have no outcome yet.
   [[nodiscard]] std::vector<OutcomeReport> abandon_commands(const Link* link);
-  [[nodiscard]] bool has_pending_outcomes(const Link* link) const;
   /// Forgets the commands that have had their outcome, and are too old for a hint.
   void remove_old_commands(TimePoint now);
 
@@ -38,6 +38,11 @@ class CommandTracker {
     return get_command_sequence(session_, command_count_);
   }
   [[nodiscard]] PendingCommands get_pending_commands(Epoch epoch) const;
+  /// States that the robot should wait for no command on another link than `link`.
+  void abandon_other_links(const Link& link) { stream_.abandon_other_routes(link.route); }
+  [[nodiscard]] std::vector<SubstreamProgress> collect_progress(TimePoint now) {
+    return stream_.collect_progress(now);
+  }
   /// See OperatorState::expired_command_count.
   [[nodiscard]] std::uint64_t count_expired_commands(TimePoint now);
   /// Returns when no command can arrive any longer.
@@ -50,16 +55,11 @@ class CommandTracker {
     TimePoint deadline;
     bool has_outcome = false;
   };
-  /// The latest command of a subchannel.
-  struct Predecessor {
-    std::uint64_t end = 0;  ///< See Command::predecessor_end.
-    TimePoint send_time;
-  };
   using LinkCommands = std::map<SendId, SentCommand>;
 
   SessionId session_;
   std::uint64_t command_count_ = 0;
-  std::map<std::uint16_t, Predecessor> predecessors_;  ///< By get_command_subchannel.
+  StreamSender stream_;
   TimePoint latest_deadline_ = TimePoint::min();
   /// The values of `latest_deadline_` and `command_count_` after each unexpired batch.
   std::deque<std::pair<TimePoint, std::uint64_t>> deadlines_;

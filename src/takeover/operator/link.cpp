@@ -21,6 +21,11 @@ std::string describe_progress(RequestProgress progress, std::string_view gateway
       return "this key is not an operator's; move it from the robots file to the operators file";
     case RequestProgress::unknown_robot:
       return "the name is not in the gateways' robots file";
+    case RequestProgress::not_permitted:
+      return "this key may only observe; remove `observer` from its line in the operators file";
+    case RequestProgress::elsewhere:
+    case RequestProgress::idle_standby:
+      return "it is not connected to any reachable gateway";
     case RequestProgress::standby:
     case RequestProgress::robot_silent:
       return fmt::format("it is connected to gateway {}, but its paths are silent or too slow",

@@ -6,6 +6,7 @@
 
 #include "takeover/control_message.h"
 #include "takeover/operator/link_endpoint.h"
+#include "takeover/stream/stream_sender.h"
 
 namespace mpdgram::takeover {
 
@@ -13,7 +14,8 @@ namespace mpdgram::takeover {
 struct Link {
   LinkEndpoint endpoint;
   std::string name;  ///< Of the gateway.
-  Epoch epoch = 0;   ///< Of the latest connection.
+  RouteId route{};
+  Epoch epoch = 0;  ///< Of the latest connection.
   bool is_connected = false;
   /// Why the gateway has rejected the latest handshake, if a retry cannot succeed.
   std::optional<RejectionReason> rejection_reason;

@@ -25,24 +25,6 @@ constexpr Duration kLinkRecoveryTime = std::chrono::milliseconds{1500};
 constexpr Duration kBlockingReasonLogDelay = std::chrono::seconds{1};
 constexpr Duration kBlockingReasonLogInterval = std::chrono::seconds{5};
 
-/// Returns nothing for an application's datagram. An undecodable message has no effect.
-std::optional<ControlMessage> decode_robot_message(const RelayedDatagram& datagram) {
-  if (datagram.channel != kControlChannel) {
-    return std::nullopt;
-  }
-  return decode_control_message(datagram.payload).value_or(RelayedGap{});
-}
-
-/// Returns `delivery` with the contents of `datagram`, except for its numbers.
-Delivery unwrap_delivery(Delivery delivery, const RelayedDatagram& datagram) {
-  delivery.channel = datagram.channel;
-  delivery.priority = datagram.priority;
-  delivery.payload = datagram.payload;
-  delivery.starts_batch = datagram.starts_batch;
-  delivery.ends_batch = datagram.ends_batch;
-  return delivery;
-}
-
 }  // namespace
 
 TakeoverClient::TakeoverClient(TimePoint now, TakeoverConfig config, api::InternalStation& station,
@@ -63,7 +45,8 @@ TakeoverClient::TakeoverClient(TimePoint now, TakeoverConfig config, api::Intern
 void TakeoverClient::add_new_links() {
   while (links_.size() < station_.get_link_count()) {
     const LinkEndpoint endpoint{station_, static_cast<LinkId>(links_.size())};
-    links_.push_back({endpoint, station_.get_peer(endpoint.get_status().gateway)->name});
+    links_.push_back(
+        {endpoint, station_.get_peer(endpoint.get_status().gateway)->name, RouteId{links_.size()}});
   }
 }
 
@@ -83,27 +66,27 @@ void TakeoverClient::handle_delivery(const Delivery& delivery) {
     return;
   }
   if (const auto* datagram = std::get_if<RelayedDatagram>(&*message)) {
-    handle_relayed_datagram(link, delivery, *datagram);
+    if (events_.get_epoch() != 0 && datagram->stream == receiver_.get_id()) {
+      if (&link == robot_link_) {
+        record_arrival(link.endpoint.get_time());
+      }
+      count_stream({.arrived = 1});
+      receiver_.handle_datagram(link.endpoint.get_time(), delivery, *datagram);
+    }
+    return;
+  }
+  if (const auto* relayed = std::get_if<RelayedMessage>(&*message)) {
+    handle_relayed_message(link, delivery, *relayed);
     return;
   }
   delivery.receipt.confirm();
   if (const auto* reset = std::get_if<RelayedReset>(&*message)) {
-    // A copy of the robot at another gateway can have the same epoch.
-    if (&link == robot_link_ ||
-        (&link == previous_link_ && !receiver_.is_receiving(reset->epoch))) {
-      receiver_.handle_reset(*reset);
-    }
-    write_stream_events();
-    handle_timeout(link.endpoint.get_time());
+    handle_relayed_reset(link, *reset);
   } else if (const auto* answer = std::get_if<GatewayAnswer>(&*message)) {
     link.answer = *answer;
     if (answer->progress == RequestProgress::standby && is_robot_silent(link.endpoint.get_time())) {
-      route_.set_link(link);
-      unblock_senders();
+      set_route(link, false);
     }
-  } else if (const auto* barrier_answer = std::get_if<BarrierAnswer>(&*message)) {
-    route_.handle_answer(link, *barrier_answer);
-    update_route();
   } else if (const auto* report = std::get_if<DropReport>(&*message)) {
     if (report->cause == MissCause::lost) {
       count_stream({.gateway_unconfirmed = report->count});
@@ -118,135 +101,114 @@ void TakeoverClient::handle_delivery(const Delivery& delivery) {
   }
 }
 
-void TakeoverClient::handle_relayed_datagram(Link& link, const Delivery& delivery,
-                                             const RelayedDatagram& datagram) {
-  // A gateway relays application datagrams only from a robot that has granted this session's lease.
-  const std::optional<ControlMessage> message = decode_robot_message(datagram);
-  if (message || datagram.part == RelayedPart::placeholder) {
-    delivery.receipt.confirm();
-  }
-  if (message) {
-    link.has_status = true;
-    if (!check_sender(link.endpoint.get_time(), delivery.capture_time, datagram.epoch, *message)) {
-      return;
-    }
-    const auto* const status = std::get_if<LeaseStatus>(&*message);
-    // A later status no longer names a previous connection that has closed.
-    if (status != nullptr && status->session == config_.session &&
-        (status->previous_epoch != 0 || datagram.sequence == 0)) {
-      receiver_.check_predecessor(datagram.epoch, status->previous_epoch);
-    }
-    if (status != nullptr && status->previous_epoch != 0) {
-      handle_planned_move(link, status->previous_epoch, datagram.epoch);
-    }
-  }
-  if (move_buffer_.hold_datagram(link, delivery, datagram)) {
-    route_commands(link, datagram.epoch);
-    handle_timeout(link.endpoint.get_time());
-  } else {
-    append_to_stream(link, delivery, datagram, message);
-  }
-}
-
-void TakeoverClient::handle_planned_move(const Link& link, Epoch previous_epoch, Epoch epoch) {
-  if (!lease_.is_holder()) {  // The old gateway relays no datagram that must be waited for.
-    receiver_.stop_receiving(previous_epoch);
+void TakeoverClient::handle_relayed_message(Link& link, const Delivery& delivery,
+                                            const RelayedMessage& relayed) {
+  const TimePoint now = link.endpoint.get_time();
+  const auto message = decode_control_message(relayed.message);
+  if (!message) {
     return;
   }
-  if (std::exchange(moving_epoch_, epoch) != epoch && robot_link_ != nullptr &&
-      robot_link_ != &link && robot_link_->is_reachable) {
-    link.endpoint.inherit_paths(robot_link_->endpoint);
-  }
-  if (receiver_.is_receiving(previous_epoch)) {
-    move_buffer_.start_holding(previous_epoch);
-  }
-}
-
-void TakeoverClient::handle_timeout(TimePoint now) {
-  release_successors(now);
-  if (now < move_buffer_.get_release_time() &&
-      receiver_.is_receiving(move_buffer_.get_previous_epoch()) &&
-      (robot_link_->is_responsive() || !is_robot_silent(now))) {
-    return;
-  }
-  receiver_.stop_receiving(move_buffer_.get_previous_epoch());
-  while (auto held = move_buffer_.release_datagram()) {
-    held->datagram.payload = held->payload;
-    append_to_stream(*held->link, held->delivery, held->datagram,
-                     decode_robot_message(held->datagram));
+  const bool is_connected = events_.get_epoch() != 0 && relayed.epoch >= first_epoch_;
+  delivery.receipt.confirm();
+  link.has_status = true;
+  const auto* const status = std::get_if<LeaseStatus>(&*message);
+  if (const auto* unsupported = std::get_if<Unsupported>(&*message)) {
+    incompatibility_ = describe_unsupported(*unsupported, "the robot");
+  } else if (status != nullptr ? follow_robot(link, delivery, relayed.epoch, *status)
+                               : is_connected) {
+    count_stream({.arrived = 1});
+    handle_robot_message(now, delivery.capture_time, *message);
   }
 }
 
-void TakeoverClient::route_commands(Link& link, Epoch epoch) {
-  if (epoch > move_buffer_.get_previous_epoch()) {
-    route_.request_link(link, epoch == moving_epoch_);
+bool TakeoverClient::follow_robot(Link& link, const Delivery& delivery, Epoch epoch,
+                                  const LeaseStatus& status) {
+  const TimePoint now = link.endpoint.get_time();
+  const bool is_own = status.session == config_.session;
+  if (selector_.record_status(now, delivery.capture_time, status, is_own)) {
+    // A restarted robot that has lost its disk and its clock can have an epoch that is not new.
+    end_connection(now, {ResetReason::superseded});
+    robot_epoch_ = ended_epoch_ = 0;
   }
-  update_route();
-}
-
-/// The request that follows a change tells the old gateway that the last command has passed.
-void TakeoverClient::update_route() {
-  if (route_.update_link()) {
-    send_requests(route_.is_changing() ? route_.get_link() : nullptr);
+  if (status.identity.instance != selector_.get_selected_instance() || epoch < robot_epoch_ ||
+      epoch <= ended_epoch_) {
+    return false;
+  }
+  if (std::exchange(first_epoch_, status.first_epoch) != status.first_epoch) {
+    end_connection(now, {ResetReason::superseded});
+  }
+  const bool is_connected = events_.get_epoch() != 0;
+  if (std::exchange(robot_epoch_, epoch) != epoch) {
+    move_deadline_ = kNever;
+    if (is_connected && lease_.is_holder() && robot_link_ != &link && robot_link_->is_reachable) {
+      link.endpoint.inherit_paths(robot_link_->endpoint);
+    }
+  }
+  robot_link_ = &link;
+  if (!is_connected) {
+    const Epoch stream_epoch = events_.get_next_epoch(epoch);
+    config_.store_raised_epoch(stream_epoch);
+    events_.write_connected(stream_epoch);
     unblock_senders();
   }
-}
-
-void TakeoverClient::append_to_stream(Link& link, const Delivery& delivery,
-                                      const RelayedDatagram& datagram,
-                                      const std::optional<ControlMessage>& message) {
-  if (datagram.part == RelayedPart::placeholder || !successors_.must_wait(datagram)) {
-    accept_datagram(link, delivery, datagram, message);
-  } else {  // It is deferred too, so that it displaces no message and delays no other channel.
-    if (RelayedDatagram placeholder = datagram; datagram.part == RelayedPart::datagram) {
-      placeholder.part = RelayedPart::placeholder;
-      accept_datagram(link, delivery, placeholder, std::nullopt);
-    }
-    successors_.hold_datagram(link, delivery, datagram);
+  // An operator that waits for another holder gets one gap for that time, after its grant.
+  const bool is_expecting = is_own || has_waited_for_holder_;
+  if (!std::exchange(is_stream_expected_, is_expecting) || is_own) {
+    receiver_.handle_status(now, status,
+                            is_expecting ? host_.get_read_channels(PeerId{}) : ChannelSet{});
   }
-  release_successors(link.endpoint.get_time());
+  record_arrival(now);
+  return true;
 }
 
-void TakeoverClient::release_successors(TimePoint now) {
-  while (auto held = successors_.release_datagram(now)) {
-    held->datagram.payload = held->payload;
-    accept_datagram(*held->link, held->delivery, held->datagram,
-                    decode_robot_message(held->datagram));
-  }
-}
-
-void TakeoverClient::accept_datagram(Link& link, const Delivery& delivery,
-                                     const RelayedDatagram& datagram,
-                                     const std::optional<ControlMessage>& message) {
-  const TimePoint now = link.endpoint.get_time();
-  const bool is_interrupted = datagram.part != RelayedPart::placeholder &&
-                              batches_.is_interrupted(unwrap_delivery(delivery, datagram));
-  if (is_interrupted ||  // The receiver makes a gap of its number or its placeholder.
-      !receiver_.handle_datagram(datagram, delivery.capture_time, delivery.deadline)) {
+void TakeoverClient::handle_relayed_reset(const Link& link, const RelayedReset& reset) {
+  // A copy of the robot at another gateway can have the same epoch.
+  if (&link != robot_link_ || reset.epoch != robot_epoch_ || move_deadline_ != kNever) {
     return;
   }
-  if (datagram.part != RelayedPart::deferred) {  // That may come from the previous gateway.
-    record_arrival(now, link, datagram.epoch);
-  }
-  if (!message) {
-    events_.start_stream();
-  }
-  count_stream({.arrived = datagram.part == RelayedPart::placeholder ? 0U : 1U});
-  write_stream_events();
-  is_robot_reachable_ = true;
-  events_.set_reachability(true);
-  if (message) {
-    handle_robot_message(now, delivery.capture_time, *message);
-  } else if (datagram.part != RelayedPart::placeholder) {
-    write_delivery(unwrap_delivery(delivery, datagram));
+  if (reset.reset.is_planned_move) {
+    move_deadline_ = link.endpoint.get_time() + kMaxLifetime;
+  } else {
+    ended_epoch_ = reset.epoch;
+    end_connection(link.endpoint.get_time(), reset.reset);
   }
 }
 
-void TakeoverClient::record_arrival(TimePoint now, Link& link, Epoch epoch) {
-  if (robot_link_ != &link) {
-    previous_link_ = std::exchange(robot_link_, &link);
+void TakeoverClient::end_connection(TimePoint now, const Reset& reset) {
+  move_deadline_ = kNever;
+  if (events_.get_epoch() != 0) {
+    receiver_.flush_datagrams(now);
+    monitor_.record_reset();
+    events_.write_reset(reset, robot_link_);
+    is_move_planned_ = false;
   }
-  route_commands(link, epoch);
+}
+
+void TakeoverClient::set_route(Link& link, bool is_planned_move) {
+  if (route_.get_link() == &link) {
+    return;
+  }
+  route_.set_link(link, is_planned_move);
+  if (!is_planned_move) {
+    commands_.abandon_other_links(link);
+  }
+  (void)route_.release_previous_link();
+  send_requests();
+  unblock_senders();
+}
+
+/// The request that follows tells the old gateway that the last command has passed.
+void TakeoverClient::update_route() {
+  if (route_.release_previous_link()) {
+    send_requests();
+  }
+}
+
+void TakeoverClient::record_arrival(TimePoint now) {
+  set_route(*robot_link_, std::exchange(is_move_planned_, true));
+  update_route();
+  is_robot_reachable_ = true;
+  events_.set_reachability(true);
   const Duration interval =
       std::min(now - std::min(now, std::exchange(last_arrival_time_, now)), kMaxArrivalInterval);
   longest_arrival_interval_ =
@@ -265,63 +227,36 @@ bool TakeoverClient::is_searching(TimePoint now, const Link& link) const {
     return false;
   }
   const bool has_lost_gateway =
-      receiver_.get_unended_epoch() == 0 ||
+      events_.get_epoch() == 0 || move_deadline_ != kNever ||
       (!robot_link_->is_reachable && now > robot_link_->reachability_time + kLinkLossTimeout);
   return has_lost_gateway &&
          (&link == robot_link_ ||
           (link.is_reachable && now > link.reachability_time + kLinkRecoveryTime));
 }
 
-void TakeoverClient::write_delivery(Delivery delivery) {
+void TakeoverClient::write_delivery(const Delivery& delivery) {
   if (lease_.is_holder()) {
     monitor_.count_offered(Direction::uplink, 1);
   }
   if (host_.get_read_channels(PeerId{})[delivery.channel]) {
-    delivery.epoch = receiver_.get_stream_epoch();
-    delivery.sequence = receiver_.get_stream_sequence();
-    batches_.record_delivery(delivery);
-    events_.record_delivery(delivery.deadline);
     delivery.receipt.set_drop_tally(unconsumed_datagrams_);
-    host_.write_delivery(delivery, config_.robot_name);
+    events_.write_delivery(delivery);
   }
 }
 
-bool TakeoverClient::check_sender(TimePoint now, TimePoint send_time, Epoch epoch,
-                                  const ControlMessage& message) {
-  if (const auto* status = std::get_if<LeaseStatus>(&message)) {
-    // The datagrams of a new instance start its connection if its first status is lost.
-    const bool has_started = epoch != status_epoch_ && receiver_.is_receiving(epoch);
-    if (selector_.record_status(now, send_time, *status, status->session == config_.session) &&
-        !has_started) {
-      receiver_.handle_robot_restart(now, epoch);
-    }
-    const bool is_selected = status->identity.instance == selector_.get_selected_instance();
-    status_epoch_ = is_selected ? epoch : status_epoch_;
-    return is_selected;
-  }
-  if (const auto* unsupported = std::get_if<Unsupported>(&message)) {
-    incompatibility_ = describe_unsupported(*unsupported, "the robot");
-    return false;
-  }
-  return true;
+void TakeoverClient::write_gap(std::uint64_t count) {
+  count_stream({.lost = count});
+  events_.write_gap(count);
 }
 
 void TakeoverClient::handle_robot_message(TimePoint now, TimePoint send_time,
                                           const ControlMessage& message) {
   if (const auto* status = std::get_if<LeaseStatus>(&message)) {
     lease_.handle_status(now, send_time, *status);
-    if (lease_.is_holder()) {
-      events_.start_stream();
-    } else if (status->is_held() && robot_link_->answer &&
-               (status->is_supervisor || !robot_link_->answer->is_supervisor)) {
-      events_.record_wait_for_holder();
-    }
-    receiver_.set_reports_skips(status->reader_version != reader_version_ || lease_.is_waiting());
+    has_waited_for_holder_ |= lease_.is_waiting() && status->is_held() && robot_link_->answer &&
+                              (status->is_supervisor || !robot_link_->answer->is_supervisor);
     has_exempt_channels_ = !status->exempt_channels.empty();
     monitor_.record_status(*status, now - send_time, lease_.is_holder());
-    if (route_.set_limited(status->awaits_readiness) && !status->awaits_readiness) {
-      unblock_senders();
-    }
     if (lease_.is_waiting() && check_route(now).empty() && lease_.start_acquiring()) {
       send_requests();
     }
@@ -359,6 +294,7 @@ void TakeoverClient::handle_event(const Event& event) {
     if (report->outcome == Outcome::refused) {
       attribute_refusal(report->refusal_reason, report->count);
     }
+    route_.handle_report(link, *report);
     for (const OutcomeReport& range : commands_.handle_report(link, *report)) {
       events_.write_event(range, &link);
     }
@@ -380,10 +316,8 @@ void TakeoverClient::handle_event(const Event& event) {
 
 void TakeoverClient::handle_link_reset(const Link& link, const Reset& reset) {
   const bool is_closed = lease_.is_finished() && std::ranges::none_of(links_, &Link::is_connected);
-  if (is_closed || (&link == robot_link_ && !receiver_.has_left())) {
-    receiver_.end_connection({reset.reason});
-    write_stream_events();
-    handle_timeout(link.endpoint.get_time());
+  if (is_closed || (&link == robot_link_ && move_deadline_ == kNever)) {
+    end_connection(link.endpoint.get_time(), {reset.reason});
   }
 }
 
@@ -407,15 +341,11 @@ void TakeoverClient::handle_tick(TimePoint now) {
     is_robot_reachable_ = false;
     events_.set_reachability(false);
   }
-  // The route may admit more now, and the robot may never end its limit.
-  if (route_.is_limited() || route_.is_changing()) {
-    unblock_senders();
+  if (now >= move_deadline_) {
+    ended_epoch_ = robot_epoch_;
+    end_connection(now, {ResetReason::drained});
   }
-  receiver_.expire_messages(now);
-  batches_.expire_batches(now);
-  release_successors(now);
-  write_stream_events();
-  events_.release_resets(now);
+  (void)route_.release_previous_link();
   commands_.remove_old_commands(now);
   events_.record_pending_commands(get_main_link());
   const auto unconsumed_count = static_cast<std::uint32_t>(unconsumed_datagrams_.take_count());
@@ -447,19 +377,18 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
   }
   announce_readers();  // The answer to a command must find its reader.
   update_route();
-  const std::vector<EncodedMessage> commands =
-      commands_.encode_commands(get_main_link().endpoint.get_time(), batch, options);
-  const std::vector<Payload> payloads{commands.begin(), commands.end()};
   SendOptions link_options = options;
   link_options.channel = kControlChannel;
-  link_options.subchannel = get_command_subchannel(options.channel, options.subchannel);
+  link_options.subchannel = get_substream_id(options.channel, options.subchannel);
   SendResult result = tl::unexpected{Refusal{RefusalReason::would_block}};
   // The endpoint's limit includes more room than the header of a Command takes.
   if (std::ranges::any_of(batch,
                           [](Payload payload) { return payload.size() > kMaxMessageSize; })) {
     result = refuse_commands(batch, RefusalReason::too_large);
-  } else if (const auto selection = route_.select_link(batch, options)) {
-    const Link& link = *selection->link;
+  } else {
+    const Link& link = route_.select_link(batch, options);
+    const std::vector<EncodedMessage> commands = commands_.encode_commands(link, batch, options);
+    const std::vector<Payload> payloads{commands.begin(), commands.end()};
     // A command could pass the queued request, but not a copy of it on its own subchannel.
     // With a higher priority than the commands, the copy would displace a long one.
     if (is_preempting && link.endpoint.has_queued_datagrams() &&
@@ -469,7 +398,7 @@ SendResult TakeoverClient::send_commands(Batch batch, const SendOptions& options
     result = link.endpoint.send_batch(payloads, link_options);
     if (result) {
       commands_.add_commands(link, *result, batch.size(), options);
-      route_.record_batch(*selection, options, commands_.get_command_count());
+      route_.record_batch(link, *result, batch, options);
     }
   }
   monitor_.count_offered(Direction::commands, batch.size());
@@ -490,7 +419,6 @@ void TakeoverClient::announce_readers() {
   const ChannelSet channels = host_.get_read_channels(PeerId{});
   if ((channels & ~std::exchange(read_channels_, channels)).any()) {
     ++reader_version_;
-    receiver_.set_reports_skips(true);
     send_requests();
   }
 }
@@ -523,23 +451,6 @@ void TakeoverClient::count_stream(const StreamCounts& counts) {
   }
 }
 
-void TakeoverClient::write_stream_events() {
-  if (const Epoch epoch = receiver_.get_raised_epoch();
-      std::exchange(config_.raised_epoch, epoch) != epoch) {
-    config_.store_raised_epoch(epoch);
-  }
-  count_stream({.unread = receiver_.take_unread_count(), .lost = receiver_.take_lost_count()});
-  for (const Event& event : receiver_.take_events()) {
-    if (std::holds_alternative<Reset>(event.detail)) {
-      monitor_.record_reset();
-    }
-    events_.write_stream_event(event, robot_link_);
-    if (std::holds_alternative<Connected>(event.detail)) {
-      unblock_senders();
-    }
-  }
-}
-
 void TakeoverClient::unblock_senders() {
   if (std::exchange(is_blocked_, false)) {
     events_.write_event(Writable{});
@@ -562,9 +473,9 @@ void TakeoverClient::send_requests(const Link* only_link, std::uint16_t subchann
   }
   request->command_count = commands_.get_command_count();
   request->state.expired_command_count = commands_.count_expired_commands(now);
-  request->state.robot_epoch = receiver_.get_unended_epoch();
-  request->state.is_ready_for_move = route_.is_ready_for_move();
-  request->state.has_exempt_channels = may_have_exempt_channels();
+  request->state.robot_epoch =
+      events_.get_epoch() != 0 && move_deadline_ == kNever ? robot_epoch_ : Epoch{};
+  request->state.progress = commands_.collect_progress(now);
   request->health = reporter_.get_health();
   request->read_channels = list_channels(host_.get_read_channels(PeerId{}));
   request->state.reader_version = reader_version_;
@@ -572,10 +483,8 @@ void TakeoverClient::send_requests(const Link* only_link, std::uint16_t subchann
     if (only_link == nullptr || &link == only_link) {
       request->operator_rtt = std::chrono::ceil<Milliseconds>(link.measure_rtt());
       request->state.is_searching = is_searching(now, link);
-      request->is_command_route = &link == route_.get_link();
+      request->is_command_route = route_.is_in_use(link);
       request->state.has_queued_commands = link.endpoint.has_queued_datagrams();
-      request->is_barrier = request->is_command_route && route_.needs_barrier() &&
-                            !request->state.has_queued_commands;
       link.send_message(*request, subchannel, priority);
     }
   }

@@ -4,14 +4,12 @@
 #include <string>
 
 #include "takeover/operator/command_route.h"
-#include "takeover/operator/event_sequencer.h"
 #include "takeover/operator/health_monitor.h"
 #include "takeover/operator/lease_client.h"
 #include "takeover/operator/link.h"
-#include "takeover/operator/move_buffer.h"
-#include "takeover/operator/relay_receiver.h"
 #include "takeover/operator/robot_selector.h"
-#include "takeover/operator/successor_queue.h"
+#include "takeover/operator/uplink_writer.h"
+#include "takeover/stream/robot_stream.h"
 
 namespace mpdgram::takeover {
 
@@ -24,7 +22,7 @@ struct TakeoverConfig {
   Duration max_lifetime = kMaxLifetime;
   /// What the previous takeover of this robot has last passed to `store_raised_epoch`.
   Epoch raised_epoch = 0;
-  /// Called with each new RelayReceiver::get_raised_epoch, before the applications see that epoch.
+  /// Called with each new epoch before the applications see it.
   std::function<void(Epoch)> store_raised_epoch = [](Epoch /*epoch*/) {};
 };
 
@@ -39,10 +37,8 @@ class TakeoverClient {
   /// Repeats the request. Must be called every kTickInterval.
   void handle_tick(TimePoint now);
   /// Must be called at get_next_timeout, which only handle_delivery can make earlier.
-  void handle_timeout(TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min(move_buffer_.get_release_time(), successors_.get_next_timeout());
-  }
+  void handle_timeout(TimePoint now) { receiver_.handle_timeout(now); }
+  [[nodiscard]] TimePoint get_next_timeout() const { return receiver_.get_next_timeout(); }
   /// Each link has its own SendIds, so `options` needs a token, which the outcomes return.
   [[nodiscard]] SendResult send_commands(Batch batch, const SendOptions& options);
   [[nodiscard]] DatagramPosition get_next_command_position() const {
@@ -66,25 +62,21 @@ class TakeoverClient {
  private:
   void add_new_links();
   [[nodiscard]] Link& get_link(PeerId gateway);
-  void handle_relayed_datagram(Link& link, const Delivery& delivery,
-                               const RelayedDatagram& datagram);
-  /// `message` is the decoded payload of a datagram on kControlChannel.
-  void append_to_stream(Link& link, const Delivery& delivery, const RelayedDatagram& datagram,
-                        const std::optional<ControlMessage>& message);
-  void release_successors(TimePoint now);
-  void accept_datagram(Link& link, const Delivery& delivery, const RelayedDatagram& datagram,
-                       const std::optional<ControlMessage>& message);
-  void record_arrival(TimePoint now, Link& link, Epoch epoch);
+  void handle_relayed_message(Link& link, const Delivery& delivery, const RelayedMessage& relayed);
+  /// Follows the robot to the connection `epoch` that has brought `status`. Returns false if the
+  /// status is outdated or from another robot.
+  [[nodiscard]] bool follow_robot(Link& link, const Delivery& delivery, Epoch epoch,
+                                  const LeaseStatus& status);
+  void handle_relayed_reset(const Link& link, const RelayedReset& reset);
+  void end_connection(TimePoint now, const Reset& reset);
+  void record_arrival(TimePoint now);
   [[nodiscard]] bool is_robot_silent(TimePoint now) const;
   /// See OperatorState::is_searching. Returns its value in a request on `link`.
   [[nodiscard]] bool is_searching(TimePoint now, const Link& link) const;
-  void write_delivery(Delivery delivery);
-  void handle_planned_move(const Link& link, Epoch previous_epoch, Epoch epoch);
-  void route_commands(Link& link, Epoch epoch);
+  void write_delivery(const Delivery& delivery);
+  void write_gap(std::uint64_t count);
+  void set_route(Link& link, bool is_planned_move);
   void update_route();
-  /// Returns true if the robot's control message belongs to the selected instance's stream.
-  [[nodiscard]] bool check_sender(TimePoint now, TimePoint send_time, Epoch epoch,
-                                  const ControlMessage& message);
   void handle_robot_message(TimePoint now, TimePoint send_time, const ControlMessage& message);
   void handle_drop_report(const DropReport& report, std::string_view reporter_name);
   /// Logs and returns a refusal that no endpoint has seen.
@@ -92,7 +84,6 @@ class TakeoverClient {
   void attribute_refusal(RefusalReason reason, std::uint64_t count);
   /// Counts only while the lease is held, because no datagram is relayed otherwise.
   void count_stream(const StreamCounts& counts);
-  void write_stream_events();
   void handle_link_reset(const Link& link, const Reset& reset);
   /// Has the applications try again if a batch was refused as would_block.
   void unblock_senders();
@@ -109,18 +100,23 @@ class TakeoverClient {
   Host& host_;
   std::deque<Link> links_;
   Link* robot_link_ = nullptr;
-  const Link* previous_link_ = nullptr;  ///< The `robot_link_` before the latest change.
-  CommandRoute route_;                   ///< Its link differs from `robot_link_` during a move.
-  Epoch moving_epoch_ = 0;  ///< The latest connection that has begun with a planned move.
-  Epoch status_epoch_ = 0;  ///< Of the selected instance's latest status.
-  MoveBuffer move_buffer_;
+  CommandRoute route_;     ///< Its link differs from `robot_link_` before a failover.
+  Epoch robot_epoch_ = 0;  ///< Of the robot's latest connection that has brought a status.
+  Epoch first_epoch_ = 0;  ///< See LeaseStatus.
+  Epoch ended_epoch_ = 0;  ///< Of the latest connection that has ended outside a planned move.
+  /// Set while the robot has left `robot_epoch_` in a planned move, and no status has followed.
+  TimePoint move_deadline_ = kNever;
+  bool is_move_planned_ = false;  ///< No Reset has followed the robot's latest message.
+  bool has_waited_for_holder_ = false;
+  bool is_stream_expected_ = false;
   RobotSelector selector_;
   CommandTracker commands_{config_.session};
-  EventSequencer events_{host_, config_.robot_name, commands_};
+  UplinkWriter events_{host_, config_.robot_name, commands_, config_.raised_epoch};
   LeaseClient lease_;
-  RelayReceiver receiver_{config_.raised_epoch};
-  BatchGuard batches_;
-  SuccessorQueue successors_{receiver_, batches_};
+  RobotStream receiver_{
+      config_.robot_name,
+      [this](Direction /*direction*/, const Delivery& delivery) { write_delivery(delivery); },
+      [this](Direction /*direction*/, std::uint64_t count) { write_gap(count); }};
   HealthMonitor monitor_;
   HealthReporter reporter_;
   api::DropTally unconsumed_datagrams_;

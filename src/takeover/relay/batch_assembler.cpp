@@ -31,7 +31,7 @@ void BatchAssembler::flush_finished_batch(const Delivery& delivery, std::uint16_
 void BatchAssembler::add_datagram(const Delivery& delivery, EncodedMessage message,
                                   std::uint16_t subchannel) {
   subchannel_ = subchannel;
-  if (const std::uint16_t key = get_command_subchannel(delivery.channel, subchannel);
+  if (const std::uint16_t key = get_substream_id(delivery.channel, subchannel);
       std::exchange(channel_key_, key) != key) {
     other_channel_time_ = arrival_time_;
   }
@@ -77,12 +77,6 @@ bool BatchAssembler::must_stay_whole() const {
          arrival_time_ < other_channel_time_ + kOtherChannelMemory;
 }
 
-bool BatchAssembler::has_batch_of(const Delivery& delivery) const {
-  const auto& interrupted = interrupted_batches_[static_cast<std::size_t>(delivery.priority)];
-  return (!deliveries_.empty() && continues_batch(deliveries_.front(), delivery)) ||
-         (interrupted && continues_batch(*interrupted, delivery));
-}
-
 void BatchAssembler::flush_batch() {
   if (deliveries_.empty()) {
     return;
@@ -95,13 +89,11 @@ void BatchAssembler::flush_batch() {
   }
   RelayBatch batch{std::exchange(messages_, {}),
                    earliest.get_relay_options(kControlChannel, earliest.priority)};
-  batch.options.subchannel = get_command_subchannel(earliest.channel, subchannel_);
-  batch.options.token = forwarder_.hold_receipts(deliveries);
-  auto& interrupted = interrupted_batches_[static_cast<std::size_t>(earliest.priority)];
-  batch.is_continuation = interrupted && continues_batch(*interrupted, earliest);
+  batch.options.subchannel = get_substream_id(earliest.channel, subchannel_);
+  batch.is_continuation = interrupted_batch_ && continues_batch(*interrupted_batch_, earliest);
   earliest.receipt = {};
-  interrupted = deliveries.back().ends_batch ? std::nullopt : std::optional{earliest};
-  forward_batch_(earliest.epoch, batch);
+  interrupted_batch_ = deliveries.back().ends_batch ? std::nullopt : std::optional{earliest};
+  forward_batch_(std::move(batch), deliveries);
 }
 
 }  // namespace mpdgram::takeover

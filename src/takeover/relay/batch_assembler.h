@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <functional>
 
 #include "base/duration_math.h"
@@ -17,8 +16,8 @@ namespace mpdgram::takeover {
 /// admits all of it or nothing.
 class BatchAssembler {
  public:
-  /// Receives a batch from the connection with `epoch`, and must settle its receipts.
-  using BatchSink = std::function<void(Epoch epoch, const RelayBatch&)>;
+  /// Receives a batch without a token, and its deliveries without their payloads.
+  using BatchSink = std::function<void(RelayBatch, std::span<const Delivery>)>;
 
   BatchAssembler(Forwarder& forwarder, BatchSink forward_batch)
       : forwarder_(forwarder), forward_batch_(std::move(forward_batch)) {}
@@ -38,8 +37,6 @@ class BatchAssembler {
 
   /// Returns true if the datagrams of the incomplete batch have stopped arriving.
   [[nodiscard]] bool is_stalled(TimePoint now) const;
-  /// Returns true if an earlier datagram of the batch of `delivery` was added.
-  [[nodiscard]] bool has_batch_of(const Delivery& delivery) const;
   /// Returns true if the incomplete batch is on `channel`.
   [[nodiscard]] bool has_channel(ChannelId channel) const {
     return !deliveries_.empty() && deliveries_.front().channel == channel;
@@ -56,10 +53,10 @@ class BatchAssembler {
   std::vector<EncodedMessage> messages_;
   std::uint16_t subchannel_ = 0;
   TimePoint arrival_time_ = kDistantPast;        ///< Of the latest datagram.
-  std::uint16_t channel_key_ = 0;                ///< Of that datagram, by get_command_subchannel.
+  std::uint16_t channel_key_ = 0;                ///< Of that datagram, by get_substream_id.
   TimePoint other_channel_time_ = kDistantPast;  ///< Of the latest datagram with another key.
-  /// By Priority: the first datagram of the latest batch, if that was forwarded without its end.
-  std::array<std::optional<Delivery>, kPriorityCount> interrupted_batches_;
+  /// The first datagram of the latest batch, if that was forwarded without its end.
+  std::optional<Delivery> interrupted_batch_;
 };
 
 }  // namespace mpdgram::takeover

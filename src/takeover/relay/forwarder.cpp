@@ -108,12 +108,11 @@ void Forwarder::handle_loss(const LossNotice& notice) {
     for (; entry != last && extends_loss(entry->second); ++entry) {
       ++loss.count;
     }
-    send_notice(source, loss);
+    send_message(source, loss, kNoticeSendOptions);
   }
 }
 
 void Forwarder::expire_receipts(TimePoint now) {
-  std::erase_if(arrival_end_times_, [now](const auto& entry) { return entry.second <= now; });
   while (!held_receipts_.empty() && held_receipts_.begin()->second.expiry <= now) {
     auto node = held_receipts_.extract(held_receipts_.begin());
     if (HeldReceipt& held = node.mapped(); held.receipt.is_pending()) {
@@ -128,25 +127,17 @@ void Forwarder::expire_receipts(TimePoint now) {
   }
 }
 
-bool Forwarder::post_message(std::size_t worker_index, const RelayMessage& message) {
-  const bool is_posted = bus_.post_message(worker_index, message);
+bool Forwarder::post_message(std::size_t worker_index, const RelayMessage& message,
+                             std::size_t capacity) {
+  const bool is_posted = bus_.post_message(worker_index, message, capacity);
   if (!is_posted) {
     host_.count_drops(HostDropReason::relay_overflow, 1);
   }
   return is_posted;
 }
 
-void Forwarder::post_to_operator(const OperatorRoute& route, const RelayBatch& batch) {
-  if (!post_message(route.worker_index, StreamBatch{route, bus_.get_worker_index(), batch})) {
-    discard_batch(batch);
-  }
-}
-
-std::optional<RefusalReason> Forwarder::send_batch(PeerId peer,
-                                                   std::span<const EncodedMessage> messages,
-                                                   const SendOptions& options) {
-  const std::vector<Payload> payloads{messages.begin(), messages.end()};
-  const SendResult result = gateway_.send_batch(peer, payloads, options);
+std::optional<RefusalReason> Forwarder::send_batch(PeerId peer, const RelayBatch& batch) {
+  const SendResult result = gateway_.send_batch(peer, batch.get_payloads(), batch.options);
   return result ? std::nullopt : std::optional{result.error().reason};
 }
 
@@ -155,17 +146,9 @@ bool Forwarder::send_message(PeerId peer, const ControlMessage& message,
   return gateway_.send(peer, encode_control_message(message), options).has_value();
 }
 
-bool Forwarder::send_notice(PeerId peer, const ControlMessage& notice) {
-  SendOptions options = kNoticeSendOptions;
-  if (arrival_end_times_.contains(peer)) {
-    options.lifetime = kMaxLifetime;
-  }
-  return send_message(peer, notice, options);
-}
-
 void Forwarder::discard_batch(const RelayBatch& batch) {
   if (is_relay_token(batch.options.token)) {
-    post_settlement({batch.options.token, batch.messages.size(), Outcome::refused});
+    post_settlement({batch.options.token, batch.size(), Outcome::refused});
   }
 }
 

@@ -33,27 +33,16 @@ class Forwarder {
   void handle_loss(const LossNotice& notice);
   void expire_receipts(TimePoint now);
 
-  /// Returns false if the worker's queue is full.
-  bool post_message(std::size_t worker_index, const RelayMessage& message);
-  /// Discards `batch` if the worker's queue is full.
-  void post_to_operator(const OperatorRoute& route, const RelayBatch& batch);
-  void post_to_operator(const OperatorRoute& route, const ControlMessage& message) {
-    post_to_operator(route, RelayBatch{{encode_control_message(message)}});
-  }
+  /// Returns false if the worker's queue has `capacity` messages.
+  bool post_message(std::size_t worker_index, const RelayMessage& message,
+                    std::size_t capacity = kWorkerQueueCapacity);
 
   // The second leg.
-  /// Returns the reason if `messages` are refused, which leaves their receipts unsettled.
-  [[nodiscard]] std::optional<RefusalReason> send_batch(PeerId peer,
-                                                        std::span<const EncodedMessage> messages,
-                                                        const SendOptions& options);
+  /// Returns the reason if `batch` is refused, which leaves its receipts unsettled.
+  [[nodiscard]] std::optional<RefusalReason> send_batch(PeerId peer, const RelayBatch& batch);
   /// Returns true if `message` is accepted.
   bool send_message(PeerId peer, const ControlMessage& message,
                     const SendOptions& options = kControlSendOptions);
-  /// Sends a RelayedGap or a RelayedLoss.
-  bool send_notice(PeerId peer, const ControlMessage& notice);
-  /// Until `time`, `robot` may still receive from its previous gateway. It stops that before a
-  /// datagram from here expires, so notices get the longest lifetime.
-  void set_arrival_end_time(PeerId robot, TimePoint time) { arrival_end_times_[robot] = time; }
   /// Makes the datagrams of `batch` a gap of their first leg.
   void discard_batch(const RelayBatch& batch);
   /// Passes on the outcome or loss hint in `event`, if it concerns relayed datagrams. Returns the
@@ -90,7 +79,6 @@ class Forwarder {
   std::map<SendToken, HeldReceipt> held_receipts_;
   /// The empty receipts of datagrams that were settled as unknown before their Settlement.
   std::map<SendToken, HeldReceipt> expired_receipts_;
-  std::map<PeerId, TimePoint> arrival_end_times_;
   SendToken next_token_;
 };
 

@@ -13,30 +13,22 @@ class PriorityAssembler {
       : assemblers_{
             {{forwarder, forward_batch}, {forwarder, forward_batch}, {forwarder, forward_batch}}} {}
 
-  void add_datagram(const Delivery& delivery, EncodedMessage message,
-                    std::uint16_t subchannel = 0) {
-    flush_finished_batches(delivery, subchannel);
-    get_assembler(delivery.priority).add_datagram(delivery, std::move(message), subchannel);
-  }
-  /// Forwards the batches of which no datagram can follow `delivery`.
-  void flush_finished_batches(const Delivery& delivery, std::uint16_t subchannel = 0) {
-    BatchAssembler& own_assembler = get_assembler(delivery.priority);
+  /// First forwards the batches of which no datagram can follow `delivery`.
+  void add_datagram(const Delivery& delivery, EncodedMessage message, std::uint16_t subchannel) {
+    BatchAssembler& own_assembler = assemblers_[static_cast<std::size_t>(delivery.priority)];
     for (BatchAssembler& assembler : assemblers_) {
       if (&assembler != &own_assembler && assembler.has_channel(delivery.channel)) {
         assembler.flush_batch();
       }
     }
     own_assembler.flush_finished_batch(delivery, subchannel);
+    own_assembler.add_datagram(delivery, std::move(message), subchannel);
   }
   void handle_event(const Event& event) {
     for (BatchAssembler& assembler : assemblers_) {
       assembler.handle_event(event);
     }
   }
-  [[nodiscard]] bool has_batch_of(const Delivery& delivery) const {
-    return assemblers_[static_cast<std::size_t>(delivery.priority)].has_batch_of(delivery);
-  }
-  void flush_batch(Priority priority) { get_assembler(priority).flush_batch(); }
   /// With kNever, forwards all batches.
   void flush_overdue_batches(TimePoint now) {
     for (BatchAssembler& assembler : assemblers_) {
@@ -53,10 +45,6 @@ class PriorityAssembler {
   }
 
  private:
-  [[nodiscard]] BatchAssembler& get_assembler(Priority priority) {
-    return assemblers_[static_cast<std::size_t>(priority)];
-  }
-
   std::array<BatchAssembler, kPriorityCount> assemblers_;
 };
 

@@ -1,10 +1,13 @@
 #include "takeover/relay/relay.h"
 
+#include "takeover/relay/robot_directory.h"
+
 namespace mpdgram::takeover {
 namespace {
 
 /// Bounds the work of one tick after an application has attached or left.
 constexpr std::size_t kMaxAnnouncementsPerTick = 128;
+constexpr Duration kDirectorySweepInterval = std::chrono::seconds{5};
 
 template <typename Map>
 auto* find_value(Map& map, PeerId peer) {
@@ -21,9 +24,8 @@ bool is_relay_feedback(const Event& event) {
 
 void update_connection(RobotConnection& connection, const Event& event) {
   if (std::holds_alternative<Connected>(event.detail)) {
-    connection = {.epoch = event.epoch,
-                  .last_reset = connection.last_reset,
-                  .lease_change_limiter = connection.lease_change_limiter};
+    connection.epoch = event.epoch;
+    connection.is_reachable = true;
   } else if (event.epoch != connection.epoch) {
     return;
   } else if (std::holds_alternative<Reset>(event.detail)) {
@@ -43,10 +45,12 @@ bool Relay::handle_delivery(PeerRole role, const Delivery& delivery) {
   if (role != PeerRole::robot) {
     return false;
   }
-  // A channel may be meant for the lease holder only.
-  RobotLeg* const leg = find_value(robot_legs_, delivery.peer);
-  return leg == nullptr || !leg->handle_datagram(delivery) ||
-         host_.get_read_channels(delivery.peer)[delivery.channel];
+  if (const auto header = decode_stream_header(delivery.relay_header)) {
+    if (RobotLeg* const leg = find_value(robot_legs_, delivery.peer)) {
+      leg->handle_datagram(delivery, *header);
+    }
+  }
+  return true;
 }
 
 void Relay::handle_event(PeerRole role, const Event& event) {
@@ -55,6 +59,9 @@ void Relay::handle_event(PeerRole role, const Event& event) {
     return;
   }
   RobotConnection& connection = get_connection(event.peer);
+  if (std::holds_alternative<Connected>(event.detail)) {
+    register_robot(event.peer);
+  }
   RobotLeg* const leg = find_value(robot_legs_, event.peer);
   const auto* const reset = std::get_if<Reset>(&event.detail);
   if (reset == nullptr && !is_relay_feedback(event)) {
@@ -76,6 +83,11 @@ void Relay::handle_event(PeerRole role, const Event& event) {
 }
 
 void Relay::send_notices() {
+  for (const PeerId peer : gateway_.take_arrived_peers()) {
+    if (gateway_.get_peer(peer)->role == PeerRole::robot) {
+      register_robot(peer);
+    }
+  }
   for (auto& [peer, leg] : robot_legs_) {
     leg.send_notices();
   }
@@ -90,10 +102,15 @@ void Relay::handle_messages(std::span<const RelayMessage> messages) {
 void Relay::handle_tick(TimePoint now) {
   host_.publish_new_readers();
   for (auto& [peer, leg] : robot_legs_) {
-    leg.remove_expired_state(now);
+    leg.handle_tick(now);
   }
   std::erase_if(robot_legs_, [now](const auto& entry) { return entry.second.is_idle(now); });
   forwarder_.expire_receipts(now);
+  if (bus_.get_worker_index() == 0 && now >= directory_sweep_time_) {
+    directory_sweep_time_ = now + kDirectorySweepInterval;
+    bus_.access_directory(
+        [now](RobotDirectory& directory) { directory.remove_expired_requests(now); });
+  }
   // A sweep ends before the next one starts, so that frequent changes cannot starve any robot.
   if (reader_cursor_ == 0 &&
       std::exchange(reader_version_, host_.get_reader_version()) != host_.get_reader_version()) {
@@ -138,7 +155,8 @@ void Relay::handle_control_message(PeerRole role, const Delivery& delivery) {
   delivery.receipt.confirm();
   auto* const request = std::get_if<LeaseRequest>(&*message);
   if (request != nullptr && is_robot) {
-    forwarder_.send_message(delivery.peer, GatewayAnswer{RequestProgress::not_operator});
+    forwarder_.send_message(delivery.peer,
+                            GatewayAnswer{RequestProgress::not_operator, false, request->name});
   } else if (request != nullptr) {
     get_operator_leg(delivery.peer).handle_request(delivery, std::move(*request));
   } else if (is_robot) {
@@ -151,25 +169,30 @@ void Relay::handle_message(const OperatorRequest& message) {
   if (!robot) {
     return;
   }
-  RobotLeg& leg = get_robot_leg(*robot);
-  if (RobotLeg* const previous = find_requested_leg(message.operator_name);
-      previous != nullptr && previous != &leg) {
-    previous->remove_request(message.operator_name);
+  const RobotConnection& connection = get_connection(*robot);
+  if (connection.epoch == 0 && !gateway_.has_any_standby(*robot)) {
+    bus_.access_directory([&](RobotDirectory& directory) {
+      directory.remove_robot(message.robot_name, bus_.get_worker_index(), connection.last_reset);
+    });
   }
-  leg.handle_message(message);
+  get_robot_leg(*robot).handle_message(message);
 }
 
 void Relay::handle_message(const CommandBatch& message) {
-  if (RobotLeg* const leg = find_requested_leg(message.operator_name)) {
+  const auto robot = gateway_.find_robot(message.robot_name);
+  if (RobotLeg* const leg = robot ? find_value(robot_legs_, *robot) : nullptr) {
     leg->handle_message(message);
   } else {
     forwarder_.discard_batch(message.batch);
   }
 }
 
-void Relay::handle_message(const CommandGap& message) {
-  if (RobotLeg* const leg = find_requested_leg(message.operator_name)) {
-    leg->handle_message(message);
+void Relay::handle_message(const ObservedBatch& message) {
+  for (const Observer& observer : *message.observers) {
+    if (observer.channels[static_cast<std::size_t>(message.direction)][message.channel]) {
+      get_operator_leg(observer.route.peer)
+          .send_observed_batch(observer.route.epoch, message.batch);
+    }
   }
 }
 
@@ -181,10 +204,23 @@ void Relay::handle_message(const DropNotice& message) {
   get_operator_leg(message.route.peer).handle_message(message);
 }
 
+void Relay::register_robot(PeerId robot) {
+  std::vector<OperatorRequest> requests;
+  bus_.access_directory([&](RobotDirectory& directory) {
+    requests = directory.add_robot(gateway_.get_peer(robot)->name, bus_.get_worker_index());
+  });
+  if (!requests.empty()) {
+    get_robot_leg(robot).add_parked_requests(requests);
+  }
+}
+
 void Relay::announce_readers(PeerId robot) {
-  const RobotLeg* const leg = find_value(robot_legs_, robot);
-  gateway_.set_read_channels(robot, host_.get_read_channels(robot) |
-                                        (leg != nullptr ? leg->get_read_channels() : ChannelSet{}));
+  if (RobotLeg* const leg = find_value(robot_legs_, robot)) {
+    leg->announce_readers();
+  } else {
+    gateway_.set_read_channels(robot,
+                               get_connection(robot).apply_parity(host_.get_read_channels(robot)));
+  }
 }
 
 RobotConnection& Relay::get_connection(PeerId robot) {
@@ -200,12 +236,6 @@ OperatorLeg& Relay::get_operator_leg(PeerId peer) {
 RobotLeg& Relay::get_robot_leg(PeerId peer) {
   return robot_legs_.try_emplace(peer, peer, get_connection(peer), gateway_, forwarder_, host_)
       .first->second;
-}
-
-RobotLeg* Relay::find_requested_leg(const std::string& operator_name) {
-  const auto entry = std::ranges::find_if(
-      robot_legs_, [&](const auto& item) { return item.second.has_request(operator_name); });
-  return entry == robot_legs_.end() ? nullptr : &entry->second;
 }
 
 }  // namespace mpdgram::takeover

@@ -12,7 +12,7 @@ namespace mpdgram::takeover {
 /// endpoint and the gateway's applications.
 ///
 /// All state is soft. Operators repeat their requests to every gateway, and robots report who holds
-/// their lease, so a gateway relays as soon as a leased robot connects to it.
+/// their lease, so a gateway relays as soon as a requested robot connects to it.
 class Relay {
  public:
   Relay(api::InternalGateway& gateway, WorkerBus& bus, Host& host)
@@ -40,24 +40,25 @@ class Relay {
   void handle_control_message(PeerRole role, const Delivery& delivery);
   void handle_message(const OperatorRequest& message);
   void handle_message(const CommandBatch& message);
-  void handle_message(const CommandGap& message);
   void handle_message(const StreamBatch& message);
+  void handle_message(const ObservedBatch& message);
   void handle_message(const DropNotice& message);
   void handle_message(const Settlement& message) { forwarder_.handle_settlement(message); }
   void handle_message(const LossNotice& message) { forwarder_.handle_loss(message); }
 
+  /// Enters `robot` in the directory, and subscribes the requests that were parked there.
+  void register_robot(PeerId robot);
   void announce_readers(PeerId robot);
   [[nodiscard]] RobotConnection& get_connection(PeerId robot);
   [[nodiscard]] OperatorLeg& get_operator_leg(PeerId peer);
   [[nodiscard]] RobotLeg& get_robot_leg(PeerId peer);
-  /// Returns the leg of the robot that the operator has last requested, or null.
-  [[nodiscard]] RobotLeg* find_requested_leg(const std::string& operator_name);
 
   api::InternalGateway& gateway_;
   WorkerBus& bus_;
   Host& host_;
   Forwarder forwarder_{gateway_, bus_, host_};
   std::deque<RobotConnection> connections_;  ///< By PeerId. The legs refer to them.
+  TimePoint directory_sweep_time_ = TimePoint::min();
   std::uint64_t reader_version_ = 0;
   /// The robots before this index may not know of the latest change of the readers.
   std::size_t reader_cursor_ = 0;

@@ -3,6 +3,8 @@
 // What the workers of one gateway pass to each other. An operator and its robot are usually on
 // different workers, and each control message is decoded only by the worker that receives it.
 
+#include <functional>
+#include <memory>
 #include <string>
 #include <variant>
 #include <vector>
@@ -12,28 +14,38 @@
 
 namespace mpdgram::takeover {
 
-/// Control messages that a leg sends together or not at all.
-struct RelayBatch {
-  std::vector<EncodedMessage> messages;
-  /// If the messages carry application datagrams, the token identifies their receipts. Else 0.
-  SendOptions options = kControlSendOptions;
-  bool is_deferred = false;  ///< See RelayedPart.
-  /// It is the rest of the previous batch of its priority, which another datagram has interrupted.
-  bool is_continuation = false;
-  /// Its message is a placeholder, and `options` have the priority of the deferred batch.
-  bool is_placeholder = false;
-  /// It is in the stream, and its first datagrams have had placeholders there.
-  bool has_placeholders = false;
-  /// Of a deferred batch: the placeholder of its last datagrams, unless that was posted before.
-  EncodedMessage placeholder;
+/// Control messages that a leg sends together or not at all. Copies share the bytes.
+class RelayBatch {
+ public:
+  RelayBatch() : RelayBatch(std::vector<EncodedMessage>{}) {}
+  explicit RelayBatch(std::vector<EncodedMessage> messages,
+                      const SendOptions& send_options = kControlSendOptions)
+      : options(send_options), storage_(std::make_shared<const Storage>(std::move(messages))) {}
 
+  [[nodiscard]] Batch get_payloads() const { return storage_->payloads; }
+  [[nodiscard]] std::size_t size() const { return storage_->payloads.size(); }
   [[nodiscard]] std::size_t count_bytes() const {
     std::size_t byte_count = 0;
-    for (const EncodedMessage& message : messages) {
-      byte_count += message.size();
+    for (const Payload payload : get_payloads()) {
+      byte_count += payload.size();
     }
     return byte_count;
   }
+
+  /// The token identifies the receipts that the messages' outcomes settle, or is 0.
+  SendOptions options;
+  /// It is the rest of the previous batch of its subchannel.
+  bool is_continuation = false;
+
+ private:
+  struct Storage {
+    explicit Storage(std::vector<EncodedMessage> encoded) : messages(std::move(encoded)) {}
+
+    std::vector<EncodedMessage> messages;
+    std::vector<Payload> payloads{messages.begin(), messages.end()};
+  };
+
+  std::shared_ptr<const Storage> storage_;
 };
 
 /// One connection of an operator.
@@ -41,35 +53,58 @@ struct OperatorRoute {
   std::size_t worker_index = 0;
   PeerId peer{};
   Epoch epoch = 0;
+  friend bool operator==(const OperatorRoute&, const OperatorRoute&) = default;
 };
 
-/// To every worker, because any may have the robot.
+/// To the robot's worker.
 struct OperatorRequest {
+  /// Returns true if it asks for nothing but to observe.
+  [[nodiscard]] bool is_observation() const {
+    return request.is_observing && request.action == LeaseAction::query;
+  }
+  /// Returns true if it ends the subscription.
+  [[nodiscard]] bool is_cancellation() const {
+    return !request.is_observing && request.action == LeaseAction::query &&
+           request.session == SessionId{};
+  }
+
   OperatorRoute route;
   std::string operator_name;
   std::string robot_name;
   LeaseRequest request;  ///< Without its name.
   SendOptions options;
-  /// The operator's leg has recently dropped a batch, so it may also drop the rest of one.
-  bool is_congested = false;
+  TimePoint arrival_time;
+  bool is_answered = false;  ///< The operator's worker has sent its GatewayAnswer.
 };
 
 /// To the robot's worker.
 struct CommandBatch {
   OperatorRoute route;
   std::string operator_name;
+  std::string robot_name;
+  SessionId session{};
   RelayBatch batch;
 };
 
-/// To the robot's worker: the operator's leg has lost datagrams.
-struct CommandGap {
-  std::string operator_name;
-};
-
-/// To the operator's worker: a part of the robot's stream, or an answer of the gateway.
+/// To the operator's worker: the robot's datagrams for its driver, or a control message.
 struct StreamBatch {
   OperatorRoute route;
-  std::size_t robot_worker_index = 0;
+  RelayBatch batch;
+};
+
+/// By Direction.
+using ObservedChannels = std::array<ChannelSet, kDirections.size()>;
+
+struct Observer {
+  OperatorRoute route;
+  ObservedChannels channels;
+};
+
+/// To a worker, for those of its `observers` that read `channel` in `direction`.
+struct ObservedBatch {
+  std::shared_ptr<const std::vector<Observer>> observers;
+  Direction direction = Direction::uplink;
+  ChannelId channel = 0;
   RelayBatch batch;
 };
 
@@ -94,11 +129,15 @@ struct LossNotice {
   std::uint64_t count = 0;
 };
 
-using RelayMessage = std::variant<OperatorRequest, CommandBatch, CommandGap, StreamBatch,
+using RelayMessage = std::variant<OperatorRequest, CommandBatch, StreamBatch, ObservedBatch,
                                   DropNotice, Settlement, LossNotice>;
 
 /// 50 ms of the traffic of 40 driven robots at 2,000 datagrams/s.
 inline constexpr std::size_t kWorkerQueueCapacity = 4096;
+/// A queue with this many messages takes none of observers, so that they displace no driver's.
+inline constexpr std::size_t kObserverQueueCapacity = kWorkerQueueCapacity / 2;
+
+class RobotDirectory;
 
 /// One worker's access to all workers of its gateway, itself included. Messages between two
 /// workers keep their order.
@@ -107,10 +146,12 @@ class WorkerBus {
   virtual ~WorkerBus() = default;
 
   [[nodiscard]] virtual std::size_t get_worker_index() const = 0;
-  [[nodiscard]] virtual std::size_t get_worker_count() const = 0;
-  /// Has the worker call Relay::handle_messages. Returns false if its queue is full.
-  [[nodiscard]] virtual bool post_message(std::size_t worker_index,
-                                          const RelayMessage& message) = 0;
+  /// Has the worker call Relay::handle_messages. Returns false if its queue has `capacity`
+  /// messages.
+  [[nodiscard]] virtual bool post_message(std::size_t worker_index, const RelayMessage& message,
+                                          std::size_t capacity) = 0;
+  /// Calls `operation` while no other worker uses the gateway's directory.
+  virtual void access_directory(const std::function<void(RobotDirectory&)>& operation) = 0;
 };
 
 }  // namespace mpdgram::takeover

@@ -10,16 +10,18 @@ constexpr Duration kPresenceTimeout = 5 * kTickInterval;
 constexpr Duration kAnnouncementInterval = std::chrono::milliseconds{5};
 /// For each direction, while the robot's status is awaited. It is counted in full packets.
 constexpr std::size_t kMaxWaitingBytes = kMaxBatchBytes;
-/// A robot repeats its status on every tick while it gets no request on its new connection.
-constexpr Duration kArrivalTimeout = 5 * kTickInterval;
 /// For all operators together, because each status answers all of them.
 constexpr RateLimit kQueryLimit{.events_per_second = 20, .burst_size = 10};
 /// Each change causes log records and events, and only a faulty robot reports more.
 constexpr RateLimit kLeaseChangeLimit{.events_per_second = 5, .burst_size = 30};
-/// A RelayedGap for each refused command would fill the link. The robot derives the other gaps.
-constexpr RateLimit kGapLimit{.events_per_second = 10, .burst_size = 4};
-/// A leased robot's first status leaves together with the notice that activates its connection.
-constexpr Duration kFirstStatusDelay = std::chrono::milliseconds{25};
+/// For each status. They yield to everything else.
+constexpr std::uint32_t kMaxPaddingCount = 16;
+constexpr SendOptions kPaddingSendOptions{.channel = kControlChannel,
+                                          .priority = Priority::low,
+                                          .subchannel = kNoticeSendOptions.subchannel - 1};
+/// An observer's request is forwarded only if no other was for this long, without and with a lease.
+constexpr Duration kPollInterval = kTickInterval / 2;
+constexpr Duration kDrivenPollInterval = 3 * kTickInterval;
 
 }  // namespace
 
@@ -39,41 +41,49 @@ RobotLeg::RobotLeg(PeerId peer, RobotConnection& connection, api::InternalGatewa
           [this](const EventRecord& record) { gateway_.record_event(peer_, record); }),
       health_(host, lease_.get_robot_name()) {}
 
-bool RobotLeg::handle_datagram(const Delivery& delivery) {
-  const Request* const request = find_holder_request();
-  connection_.next_sequence = std::max(connection_.next_sequence, delivery.sequence + 1);
-  if (request == nullptr) {
-    return hold_early_datagram(delivery);
+void RobotLeg::handle_datagram(const Delivery& delivery, const StreamHeader& header) {
+  if (!proof_) {
+    hold_early_datagram(delivery, header);
+    return;
   }
-  if (!request->read_channels[delivery.channel]) {
-    ++connection_.skipped_count;
-    return false;
+  const Request* const holder = find_holder_request();
+  const bool is_for_holder = holder != nullptr && holder->get_read_channels()[delivery.channel];
+  if (header.channel != delivery.channel ||
+      (!is_for_holder && !observers_.get_channels()[delivery.channel])) {
+    return;
   }
-  uplink_.add_datagram(gateway_.get_time(), delivery, request->operator_rate);
-  return true;
+  Delivery relayed = delivery;
+  if (!is_for_holder) {  // No observer settles a receipt, or delays its release.
+    if (!host_.get_read_channels(peer_)[delivery.channel]) {
+      delivery.receipt.mark_forwarded();
+    }
+    relayed.receipt = {};
+  }
+  uplink_.add_datagram(
+      relayed, encode_control_message(RelayedDatagram{proof_->stream, header, delivery.payload}),
+      header.subchannel);
 }
 
-bool RobotLeg::hold_early_datagram(const Delivery& delivery) {
+void RobotLeg::hold_early_datagram(const Delivery& delivery, const StreamHeader& header) {
+  const bool is_for_holder = std::ranges::any_of(
+      requests_, [this](const auto& entry) { return awaits_status(entry.second); });
   if (early_datagrams_.get_total_size() >= kMaxWaitingBytes ||
-      std::ranges::none_of(requests_,
-                           [this](const auto& entry) { return awaits_status(entry.second); })) {
-    return false;
+      (!is_for_holder && !observers_.get_channels()[delivery.channel])) {
+    return;
   }
-  EarlyDatagram early{delivery, {delivery.payload.begin(), delivery.payload.end()}};
-  early.delivery.payload = {};
+  EarlyDatagram early{delivery, header, {delivery.payload.begin(), delivery.payload.end()}};
+  early.delivery.payload = early.delivery.relay_header = {};
   early_datagrams_.push_back(
       {.value = std::move(early), .size = std::max(delivery.payload.size(), kMaxPayloadSize)});
-  return get_read_channels()[delivery.channel];
 }
 
 void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMessage& message) {
-  connection_.next_sequence = std::max(connection_.next_sequence, delivery.sequence + 1);
   const auto* const status = std::get_if<LeaseStatus>(&message);
   if (status != nullptr && !apply_status(delivery.capture_time, *status)) {
     return;
   }
-  uplink_.flush_stream(gateway_.get_time());
-  const Request* const holder_request = find_holder_request();
+  uplink_.flush_stalled_batches(gateway_.get_time());
+  const Request* const holder = find_holder_request();
   const SendOptions options =
       delivery.get_relay_options(kControlChannel, kControlSendOptions.priority);
   for (const auto& [operator_name, request] : requests_) {
@@ -81,16 +91,24 @@ void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMes
     if (auto* const own_status = std::get_if<LeaseStatus>(&answer)) {
       own_status->request_age += request.gateway_age;
       own_status->has_duplicate |= gateway_.has_duplicate(peer_);
-      own_status->reader_version = request.reader_version;
+      own_status->command_progress.clear();
       if (request.session != status->session || operator_name != status->operator_name) {
         own_status->session = {};
+        if (holder != nullptr && !request.command_channels.empty()) {
+          own_status->command_progress = holder->state.progress;
+        }
       }
-    } else if (&request != holder_request && !std::holds_alternative<Unsupported>(message)) {
+    } else if (&request != holder && !std::holds_alternative<Unsupported>(message)) {
       continue;
     }
-    forwarder_.post_to_operator(
-        request.route,
-        {{uplink_.wrap_datagram(delivery, encode_control_message(answer))}, options});
+    const EncodedMessage encoded_answer = encode_control_message(answer);
+    const RelayedMessage relayed{delivery.epoch, encoded_answer, lease_.get_robot_name()};
+    post_to_operator(request, RelayBatch{{encode_control_message(relayed)}, options});
+  }
+  // A subscriber accepts a new instance's datagrams only after its status.
+  while (auto early = proof_ ? early_datagrams_.pop_due(kNever) : std::nullopt) {
+    early->delivery.payload = early->payload;
+    handle_datagram(early->delivery, early->header);
   }
 }
 
@@ -104,9 +122,6 @@ void RobotLeg::handle_event(const Event& event) {
                                                               is_relay_token(report->first_token)) {
       report_refusal(request->route, report->refusal_reason, report->count);
     }
-  } else if (const auto* gap = std::get_if<Gap>(&event.detail); gap != nullptr && is_current) {
-    connection_.next_sequence =
-        std::max(connection_.next_sequence, gap->first_sequence + gap->count);
   } else if (reset != nullptr) {
     post_reset(event.epoch, *reset);
   }
@@ -115,84 +130,106 @@ void RobotLeg::handle_event(const Event& event) {
   }
   flush_uplink();
   lease_.forget_lease();
-  connection_time_ = gateway_.get_time();
   proof_.reset();
   early_datagrams_ = {};
   has_left_ = false;
-  barrier_answer_.reset();
   downlink_source_ = DownlinkSource::applications;
+  observers_.handle_connect();
 }
 
-void RobotLeg::flush_uplink() {
-  uplink_.flush_stream(kNever);
-  uplink_.flush_overdue_batches(kNever);
-}
+void RobotLeg::flush_uplink() { uplink_.flush_overdue_batches(kNever); }
 
 void RobotLeg::post_reset(Epoch epoch, const Reset& reset) {
   flush_uplink();
-  connection_.last_reset =
-      epoch == connection_.epoch
-          ? RelayedReset{epoch, reset, connection_.next_sequence, connection_.skipped_count}
-          : RelayedReset{epoch, {reset.reason}};
+  connection_.last_reset = {epoch, epoch == connection_.epoch ? reset : Reset{reset.reason}};
   for (const auto& [operator_name, request] : requests_) {
-    forwarder_.post_to_operator(request.route, connection_.last_reset);
+    post_last_reset(request);
   }
 }
 
-void RobotLeg::handle_message(const OperatorRequest& message) {
-  const LeaseRequest& request = message.request;
-  const TimePoint send_time = *message.options.capture_time;
-  Request& stored_request =
-      requests_[message.operator_name] = {message.route,
-                                          request.session,
-                                          request.action,
-                                          request.is_supervisor,
-                                          request.is_command_route,
-                                          make_channel_set(request.read_channels),
-                                          send_time + kRequestTimeout,
-                                          request.instance,
-                                          request.operator_rate,
-                                          request.gateway_age,
-                                          request.state.reader_version,
-                                          request.operator_rtt,
-                                          request.state.is_searching,
-                                          request.state.has_exempt_channels,
-                                          gateway_.get_time()};
+void RobotLeg::post_last_reset(const Request& request) {
+  const RelayedReset& last = connection_.last_reset;
+  post_to_operator(request, RelayedReset{last.epoch, last.reset, lease_.get_robot_name()});
+}
+
+bool RobotLeg::store_request(const OperatorRequest& message) {
+  Request request{message.request, message.route};
+  request.channels = {make_channel_set(request.command_channels).reset(kControlChannel),
+                      make_channel_set(request.read_channels).reset(kControlChannel)};
+  request.arrival_time = message.arrival_time;
+  request.expiry = gateway_.get_time() + kRequestTimeout;
   if (request.is_supervisor && request.action == LeaseAction::acquire) {
-    stored_request.preemption = message;
+    request.preemption = message;
+  }
+  Request& stored = requests_[message.operator_name];
+  const bool is_same_observer =
+      stored.is_observing && stored.route == request.route && stored.channels == request.channels;
+  // The holder's applications request their keyframes with commands.
+  if (request.is_observing && &stored != find_holder_request() &&
+      (!is_same_observer || stored.state.reader_version != request.state.reader_version)) {
+    observers_.request_keyframe();
+  }
+  const bool is_repetition =
+      is_same_observer && message.is_observation() && stored.action == LeaseAction::query;
+  stored = std::move(request);
+  return !is_repetition;
+}
+
+void RobotLeg::add_parked_requests(std::span<const OperatorRequest> messages) {
+  for (const OperatorRequest& message : messages) {
+    const Request* const request = find_request(message.operator_name);
+    if (request == nullptr || request->arrival_time < message.arrival_time) {
+      store_request(message);
+      post_answer(requests_.at(message.operator_name), RequestProgress::idle_standby);
+    }
   }
   announce_operator();
+  apply_requests();
+}
+
+void RobotLeg::handle_message(const OperatorRequest& message) {
+  const bool is_new = store_request(message);
+  const Request& request = requests_.at(message.operator_name);
+  const TimePoint send_time = *message.options.capture_time;
+  if (is_new) {
+    announce_operator();
+    apply_requests();
+  }
   if (request.state.robot_epoch != 0 && request.state.robot_epoch == connection_.last_reset.epoch) {
-    forwarder_.post_to_operator(message.route, connection_.last_reset);
+    post_last_reset(request);
   }
   if (connection_.epoch == 0) {
-    return;
-  }
-  apply_holder_request();
-  if (is_premature(stored_request)) {
-    return;
-  }
-  const bool is_forwarded = forward_request(message, stored_request) && connection_.is_reachable;
-  if (&stored_request == find_holder_request()) {
-    health_.update_health(send_time, request.health);
-    uplink_.set_congested(message.is_congested);
-    if (request.is_barrier) {
-      barrier_answer_ = {request.command_count};
+    if (!message.is_answered) {
+      post_answer(request, gateway_.has_any_standby(peer_) ? RequestProgress::idle_standby
+                                                           : RequestProgress::elsewhere);
     }
-    send_pending_gap();
     return;
   }
-  const auto progress = is_forwarded ? RequestProgress::forwarded : RequestProgress::robot_silent;
-  forwarder_.post_to_operator(message.route, GatewayAnswer{progress, request.is_supervisor});
-  if (request.health.has_duplicate) {
+  const bool is_forwarded = forward_request(message, request) && connection_.is_reachable;
+  if (&request == find_holder_request()) {
+    health_.update_health(send_time, request.health);
+    return;
+  }
+  if (!message.is_answered && (is_new || !is_forwarded || !proof_)) {
+    post_answer(request, is_forwarded ? RequestProgress::forwarded : RequestProgress::robot_silent);
+  }
+  if (request.health.has_duplicate && !message.is_observation()) {
     health_.record_duplicate(send_time);
   }
 }
 
 bool RobotLeg::forward_request(const OperatorRequest& message, const Request& stored_request) {
+  const TimePoint now = gateway_.get_time();
   LeaseRequest request = message.request;
+  if (message.is_observation() || message.is_answered) {
+    const Duration interval = get_holder_name().empty() ? kPollInterval : kDrivenPollInterval;
+    if (now < forward_time_ + interval && !observers_.has_unnumbered_channels()) {
+      return true;
+    }
+    request = {.gateway_age = request.gateway_age};
+  }
   if (!may_change_lease(stored_request)) {
-    if (!query_limiter_.take_token(gateway_.get_time(), kQueryLimit)) {
+    if (!query_limiter_.take_token(now, kQueryLimit)) {
       return true;
     }
     request.action = LeaseAction::query;
@@ -201,6 +238,8 @@ bool RobotLeg::forward_request(const OperatorRequest& message, const Request& st
     request.read_channels.clear();
   }
   request.name = message.operator_name;
+  request.observed_channels = list_channels(observers_.get_channels());
+  forward_time_ = now;
   return forwarder_.send_message(peer_, request, message.options);
 }
 
@@ -216,7 +255,8 @@ void RobotLeg::repeat_preemption(Request& request, const SendOptions& options) {
 
 void RobotLeg::handle_message(const CommandBatch& message) {
   const RelayBatch& batch = message.batch;
-  const Request* const request = find_request(message.operator_name);
+  const Request* request = find_request(message.operator_name);
+  request = request != nullptr && request->session == message.session ? request : nullptr;
   std::optional refusal = RefusalReason::not_connected;
   if (request != nullptr && awaits_status(*request)) {
     if ((connection_.epoch != 0 || is_moving_here()) &&
@@ -227,26 +267,39 @@ void RobotLeg::handle_message(const CommandBatch& message) {
       return;
     }
   } else if (request != nullptr && may_command(*request)) {
-    send_pending_gap();
     repeat_preemption(requests_.at(message.operator_name), batch.options);
-    refusal = forwarder_.send_batch(peer_, batch.messages, batch.options);
+    refusal = forwarder_.send_batch(peer_, batch);
+    if (!refusal && request == find_holder_request()) {
+      copy_commands_to_observers(batch);
+    }
   } else {
-    host_.count_drops(HostDropReason::not_lease_holder, batch.messages.size());
+    host_.count_drops(HostDropReason::not_lease_holder, batch.size());
     forwarder_.discard_batch(batch);
-    post_drops(message.route, MissCause::not_lease_holder, batch.messages.size());
+    post_drops(message.route, MissCause::not_lease_holder, batch.size());
     return;
   }
   if (refusal) {
     forwarder_.discard_batch(batch);
-    report_refusal(message.route, *refusal, batch.messages.size());
+    report_refusal(message.route, *refusal, batch.size());
   }
 }
 
-void RobotLeg::handle_message(const CommandGap& message) {
-  if (message.operator_name == get_holder_name() && find_holder_request() != nullptr) {
-    has_pending_gap_ = true;
-    send_pending_gap();
+/// A Command has the holder's session, which no observer may learn.
+void RobotLeg::copy_commands_to_observers(const RelayBatch& batch) {
+  const ChannelId channel = SubstreamProgress{batch.options.subchannel}.get_channel();
+  if (!proof_ || !observers_.get_channels(Direction::commands)[channel]) {
+    return;
   }
+  std::vector<EncodedMessage> messages;
+  for (const Payload payload : batch.get_payloads()) {
+    const Command command = decode_message_as<Command>(payload).value_or(Command{});
+    messages.push_back(encode_control_message(RelayedDatagram{
+        proof_->stream, command.header, command.payload, std::uint64_t{proof_->term} + 1}));
+  }
+  RelayBatch copy{std::move(messages), batch.options};
+  copy.options.token = 0;
+  copy.options.subchannel = get_subchannel(batch.options.subchannel, Direction::commands);
+  observers_.post_batch(Direction::commands, channel, copy);
 }
 
 void RobotLeg::send_notices() {
@@ -255,22 +308,39 @@ void RobotLeg::send_notices() {
     has_left_ = true;
     post_reset(connection_.epoch, {ResetReason::drained, true});
   }
-  if (const Request* const request = find_holder_request();
-      request != nullptr && barrier_answer_ && !gateway_.has_queued_datagrams(peer_)) {
-    forwarder_.post_to_operator(request->route, *std::exchange(barrier_answer_, std::nullopt));
-  }
 }
 
-void RobotLeg::apply_holder_request() {
+void RobotLeg::apply_requests() {
+  const Request* const holder = find_holder_request();
+  std::vector<Observer> observers;
+  for (const auto& [operator_name, request] : requests_) {
+    if (request.is_observing && &request != holder) {
+      observers.push_back({request.route, request.channels});
+    }
+  }
+  observers_.set_observers(observers);
   DownlinkSource source = DownlinkSource::applications;
-  if (const Request* const request = find_holder_request()) {
-    source = request->is_command_route ? DownlinkSource::relay : DownlinkSource::relay_finished;
+  if (holder != nullptr) {
+    source = holder->is_command_route ? DownlinkSource::relay : DownlinkSource::relay_finished;
     gateway_.set_application_channels(peer_, host_.get_read_channels(peer_));
   }
   if (std::exchange(downlink_source_, source) != source) {
     gateway_.set_downlink_source(peer_, source);
   }
-  gateway_.set_read_channels(peer_, host_.get_read_channels(peer_) | get_read_channels());
+  announce_readers();
+}
+
+void RobotLeg::announce_readers() {
+  ChannelSet channels = host_.get_read_channels(peer_);
+  for (const auto& [operator_name, request] : requests_) {
+    // Before the status too, so that a move does not pause a camera.
+    if (request.action != LeaseAction::query && (may_command(request) || awaits_status(request))) {
+      channels |= request.get_read_channels();
+    }
+  }
+  observers_.update_announcement(channels, !get_holder_name().empty());
+  gateway_.set_read_channels(
+      peer_, connection_.apply_parity(channels | observers_.get_announced_channels()));
 }
 
 void RobotLeg::announce_standby() {
@@ -284,8 +354,7 @@ void RobotLeg::announce_standby() {
   announcement_time_ = now + kAnnouncementInterval;
   for (const auto& [operator_name, request] : requests_) {
     if (request.action == LeaseAction::renew) {
-      forwarder_.post_to_operator(request.route,
-                                  GatewayAnswer{RequestProgress::standby, request.is_supervisor});
+      post_answer(request, RequestProgress::standby);
     }
   }
 }
@@ -296,15 +365,15 @@ void RobotLeg::announce_operator() {
   for (const auto& [operator_name, request] : requests_) {
     if (request.action == LeaseAction::renew &&
         gateway_.get_time() < request.arrival_time + kPresenceTimeout) {
-      presence = std::max(
-          presence, request.is_searching ? OperatorPresence::searching : OperatorPresence::present);
+      presence = std::max(presence, request.state.is_searching ? OperatorPresence::searching
+                                                               : OperatorPresence::present);
       rtt = std::max<Duration>(rtt, request.operator_rtt);
     }
   }
   gateway_.announce_operator(peer_, presence, rtt);
 }
 
-void RobotLeg::remove_expired_state(TimePoint now) {
+void RobotLeg::handle_tick(TimePoint now) {
   std::erase_if(requests_, [now](const auto& entry) { return entry.second.expiry <= now; });
   announce_operator();
   if (!has_left_) {  // Otherwise the statuses take the new gateway, and commands still this one.
@@ -314,24 +383,14 @@ void RobotLeg::remove_expired_state(TimePoint now) {
     early_datagrams_.extract(0);
   }
   uplink_.flush_overdue_batches(now);
-  apply_holder_request();
+  apply_requests();
   retry_waiting_commands();
 }
 
 bool RobotLeg::is_idle(TimePoint now) const {
   return requests_.empty() && waiting_commands_.empty() && get_holder_name().empty() &&
-         !lease_.awaits_end() && health_.get_diagnosis(now).causes.empty();
-}
-
-ChannelSet RobotLeg::get_read_channels() const {
-  ChannelSet channels;
-  for (const auto& [operator_name, request] : requests_) {
-    // Before the status too, so that a move does not pause a camera.
-    if (may_command(request) || awaits_status(request)) {
-      channels |= request.read_channels;
-    }
-  }
-  return channels;
+         !lease_.awaits_end() && observers_.get_announced_channels().none() &&
+         health_.get_diagnosis(now).causes.empty();
 }
 
 const RobotLeg::Request* RobotLeg::find_request(const std::string& operator_name) const {
@@ -362,44 +421,8 @@ bool RobotLeg::may_change_lease(const Request& request) const {
           is_available);
 }
 
-const RobotLeg::Request* RobotLeg::find_arriving_request() const {
-  const TimePoint now = gateway_.get_time();
-  if (proof_ || connection_.epoch == 0 || now >= connection_time_ + kArrivalTimeout ||
-      !gateway_.may_have_previous_downlink(peer_)) {
-    return nullptr;
-  }
-  for (const auto& [operator_name, request] : requests_) {
-    if (request.action == LeaseAction::renew && !request.is_command_route &&
-        !request.is_searching && now < request.arrival_time + kPresenceTimeout) {
-      return &request;
-    }
-  }
-  return nullptr;
-}
-
 bool RobotLeg::is_channel_open(ChannelId channel) const {
-  if (!get_holder_name().empty()) {
-    return exempt_channels_[channel];
-  }
-  // The robot would discard the datagram, but first end its previous downlink for it. A robot with
-  // exempt channels moves only when that is harmless.
-  const Request* const request = find_arriving_request();
-  return request == nullptr || request->has_exempt_channels;
-}
-
-/// In a planned move, the robot ends its previous downlink before a datagram from here expires. The
-/// previous gateway forwards the requests for as long as it has the commands.
-bool RobotLeg::is_premature(const Request& request) const {
-  if (!proof_) {
-    return find_arriving_request() != nullptr ||
-           (request.action == LeaseAction::renew && !request.is_command_route &&
-            gateway_.get_time() < connection_time_ + kFirstStatusDelay);
-  }
-  const Request* const holder_request = find_holder_request();
-  const bool is_preempting = request.is_supervisor && request.action == LeaseAction::acquire;
-  return gateway_.get_time() < arrival_end_time_ && holder_request != nullptr &&
-         !holder_request->is_command_route && holder_request->action >= LeaseAction::release &&
-         !is_preempting;
+  return get_holder_name().empty() || exempt_channels_[channel];
 }
 
 bool RobotLeg::apply_status(TimePoint send_time, const LeaseStatus& status) {
@@ -408,29 +431,44 @@ bool RobotLeg::apply_status(TimePoint send_time, const LeaseStatus& status) {
       !connection_.lease_change_limiter.take_token(now, kLeaseChangeLimit)) {
     return false;
   }
-  proof_ = {status.identity.instance, status.session};
-  arrival_end_time_ = status.previous_epoch != 0 ? now + kArrivalTimeout : TimePoint::min();
-  if (status.previous_epoch != 0) {
-    forwarder_.set_arrival_end_time(peer_, arrival_end_time_);
-  }
+  proof_ = {status.identity.instance, status.session, status.term,
+            get_stream_id(lease_.get_robot_name(), status.identity.instance)};
   exempt_channels_ = make_channel_set(status.exempt_channels);
   lease_.apply_status(send_time, status);
-  apply_holder_request();
+  observers_.set_numbered_channels(make_channel_set(status.observed_channels));
+  apply_requests();
   if (status.has_duplicate) {
     health_.record_duplicate(send_time);
   }
-  while (auto early = early_datagrams_.pop_due(kNever)) {
-    early->delivery.payload = early->payload;
-    handle_datagram(early->delivery);
-  }
   retry_waiting_commands();
+  for (auto count = std::min(status.sequence_excess, kMaxPaddingCount); count > 0; --count) {
+    forwarder_.send_message(peer_, Padding{}, kPaddingSendOptions);
+  }
   return true;
 }
 
-void RobotLeg::post_uplink(Epoch /*epoch*/, const RelayBatch& batch) {
-  if (const Request* const request = find_holder_request()) {
-    forwarder_.post_to_operator(request->route, batch);
-  } else {
+void RobotLeg::post_uplink(RelayBatch batch, std::span<const Delivery> deliveries) {
+  const ChannelId channel = deliveries.front().channel;
+  batch.options.subchannel = get_subchannel(batch.options.subchannel, Direction::uplink);
+  if (const Request* const holder = find_holder_request();
+      holder != nullptr && holder->get_read_channels()[channel]) {
+    RelayBatch tracked_batch = batch;
+    tracked_batch.options.token = forwarder_.hold_receipts(deliveries);
+    post_to_operator(*holder, tracked_batch);
+  }
+  observers_.post_batch(Direction::uplink, channel, batch);
+}
+
+std::uint16_t RobotLeg::get_subchannel(SubstreamId substream, Direction direction) const {
+  const std::size_t index =
+      2 * static_cast<std::size_t>(peer_) + static_cast<std::size_t>(direction);
+  return 1 + (substream + index * (kSubchannelCount + 1)) % (kNoticeSendOptions.subchannel - 1);
+}
+
+void RobotLeg::post_to_operator(const Request& request, const RelayBatch& batch) {
+  const bool is_query = request.action == LeaseAction::query;
+  if (!forwarder_.post_message(request.route.worker_index, StreamBatch{request.route, batch},
+                               is_query ? kObserverQueueCapacity : kWorkerQueueCapacity)) {
     forwarder_.discard_batch(batch);
   }
 }
@@ -443,7 +481,6 @@ void RobotLeg::retry_waiting_commands() {
 
 void RobotLeg::report_refusal(const OperatorRoute& route, RefusalReason reason,
                               std::uint64_t count) {
-  has_pending_gap_ = connection_.epoch != 0 || is_moving_here();
   // Without a status, the lifetime was spent on the move and not on the distance.
   post_drops(route,
              proof_ ? to_miss_cause(reason, MissCause::robot_link_full) : MissCause::disconnected,
@@ -454,15 +491,6 @@ void RobotLeg::post_drops(const OperatorRoute& route, MissCause cause, std::uint
   forwarder_.post_message(
       route.worker_index,
       DropNotice{route, {Direction::commands, cause, static_cast<std::uint32_t>(count)}});
-}
-
-void RobotLeg::send_pending_gap() {
-  if (const TimePoint now = gateway_.get_time(); has_pending_gap_ &&
-                                                 gap_limiter_.has_token(now, kGapLimit) &&
-                                                 forwarder_.send_notice(peer_, RelayedGap{})) {
-    gap_limiter_.charge_tokens(now, kGapLimit, 1);
-    has_pending_gap_ = false;
-  }
 }
 
 }  // namespace mpdgram::takeover

@@ -24,6 +24,7 @@ struct BufferedDatagram {
   Priority priority = Priority::normal;
   bool starts_batch = true;
   bool ends_batch = true;
+  bool has_relay_header = false;
 };
 
 /// The paths that a datagram and its predecessors took.

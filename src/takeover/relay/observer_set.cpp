@@ -1,0 +1,53 @@
+#include "takeover/relay/observer_set.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+constexpr RateLimit kKeyframeLimit{.events_per_second = 1, .burst_size = 1};
+
+}  // namespace
+
+void ObserverSet::set_observers(const std::vector<Observer>& observers) {
+  workers_.clear();  // Other workers may still read the previous lists.
+  channels_ = {};
+  for (const Observer& observer : observers) {
+    Worker& worker = workers_[observer.route.worker_index];
+    worker.observers->push_back(observer);
+    for (std::size_t index = 0; index < channels_.size(); ++index) {
+      worker.channels[index] |= observer.channels[index];
+      channels_[index] |= observer.channels[index];
+    }
+  }
+}
+
+void ObserverSet::post_batch(Direction direction, ChannelId channel, const RelayBatch& batch) {
+  for (const auto& [index, worker] : workers_) {
+    if (worker.channels[static_cast<std::size_t>(direction)][channel]) {
+      forwarder_.post_message(index, ObservedBatch{worker.observers, direction, channel, batch},
+                              kObserverQueueCapacity);
+    }
+  }
+}
+
+void ObserverSet::handle_connect() {
+  numbered_channels_.set();
+  announced_channels_ = get_channels();
+  is_keyframe_due_ = false;
+}
+
+void ObserverSet::update_announcement(const ChannelSet& other_channels, bool is_driven) {
+  const ChannelSet channels = get_channels() & numbered_channels_;
+  const ChannelSet changed_channels = (channels ^ announced_channels_) & ~other_channels;
+  const bool needs_keyframe = is_keyframe_due_ && channels.any() && !has_unnumbered_channels();
+  if (changed_channels.any() || needs_keyframe) {
+    if (!connection_.keyframe_limiter.take_token(forwarder_.get_time(), kKeyframeLimit) &&
+        (is_driven || (changed_channels & channels).none())) {
+      return;
+    }
+    connection_.reader_parity ^= changed_channels.none();
+    is_keyframe_due_ = is_keyframe_due_ && !needs_keyframe;
+  }
+  announced_channels_ = channels;
+}
+
+}  // namespace mpdgram::takeover

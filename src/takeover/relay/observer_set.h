@@ -1,0 +1,52 @@
+#pragma once
+
+#include "takeover/relay/forwarder.h"
+#include "takeover/relay/robot_connection.h"
+
+namespace mpdgram::takeover {
+
+/// The observers of one robot at one gateway. Each batch goes once to each of their workers, and
+/// nothing returns from them. They affect the robot only through its ReadChannels events, of which
+/// each costs a keyframe.
+class ObserverSet {
+ public:
+  ObserverSet(Forwarder& forwarder, RobotConnection& connection)
+      : forwarder_(forwarder), connection_(connection) {}
+
+  void set_observers(const std::vector<Observer>& observers);
+  void post_batch(Direction direction, ChannelId channel, const RelayBatch& batch);
+
+  void request_keyframe() { is_keyframe_due_ = true; }
+  /// Takes LeaseStatus::observed_channels. A camera must not start before its channel has headers.
+  void set_numbered_channels(const ChannelSet& channels) { numbered_channels_ = channels; }
+  /// Announces all channels at once, so that a move does not pause a camera.
+  void handle_connect();
+  /// Changes get_announced_channels, or RobotConnection::reader_parity, if that is due. Beside
+  /// `other_channels`, that causes at most one event per second, unless it starts a camera of a
+  /// robot that is not driven.
+  void update_announcement(const ChannelSet& other_channels, bool is_driven);
+
+  [[nodiscard]] const ChannelSet& get_channels(Direction direction = Direction::uplink) const {
+    return channels_[static_cast<std::size_t>(direction)];
+  }
+  [[nodiscard]] const ChannelSet& get_announced_channels() const { return announced_channels_; }
+  [[nodiscard]] bool has_unnumbered_channels() const {
+    return (get_channels() & ~numbered_channels_).any();
+  }
+
+ private:
+  struct Worker {
+    std::shared_ptr<std::vector<Observer>> observers = std::make_shared<std::vector<Observer>>();
+    ObservedChannels channels;
+  };
+
+  Forwarder& forwarder_;
+  RobotConnection& connection_;
+  std::map<std::size_t, Worker> workers_;  ///< By index.
+  ObservedChannels channels_;
+  ChannelSet numbered_channels_;
+  ChannelSet announced_channels_;
+  bool is_keyframe_due_ = false;
+};
+
+}  // namespace mpdgram::takeover

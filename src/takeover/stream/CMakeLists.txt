@@ -1,0 +1,1 @@
+mpdgram_add_module(takeover_stream DEPENDS mpdgram_takeover)

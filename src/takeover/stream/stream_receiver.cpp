@@ -1,0 +1,166 @@
+#include "takeover/stream/stream_receiver.h"
+
+#include <algorithm>
+
+namespace mpdgram::takeover {
+namespace {
+
+/// 2 s of 64 Mbit/s. Beyond it, all waits end.
+constexpr std::size_t kMaxHeldSize = std::size_t{16} << 20U;
+
+std::size_t get_held_size(Payload payload) { return std::max(payload.size(), kMaxPayloadSize); }
+
+}  // namespace
+
+std::uint64_t StreamReceiver::Substream::find_batch_end() const {
+  std::uint64_t expected_index = next_index;
+  for (const auto& [index, datagram] : held) {
+    if (std::max(expected_index, lost_end) < std::min(index, datagram.awaited_end)) {
+      return 0;
+    }
+    const std::uint64_t offset = index - held.begin()->first;
+    if (offset >= (datagram.delivery.starts_batch ? 1 : kMaxBatchSize)) {
+      return index;
+    }
+    expected_index = index + 1;
+    if (datagram.delivery.ends_batch) {
+      return expected_index;
+    }
+  }
+  return 0;
+}
+
+StreamReceiver::Substream& StreamReceiver::get_substream(SubstreamId id, ChannelId channel) {
+  const auto [entry, is_new] = substreams_.try_emplace(id);
+  if (is_new && !expected_channels_[channel]) {
+    entry->second.gap_start = kMaxStreamIndex;
+  }
+  return entry->second;
+}
+
+void StreamReceiver::insert_datagram(TimePoint now, const StreamHeader& header, Delivery delivery) {
+  Substream& substream = get_substream(header.get_substream(), header.channel);
+  if (header.index < substream.next_index || substream.held.contains(header.index)) {
+    return;
+  }
+  substream.gap_start = std::min(substream.gap_start, header.index);
+  if (header.awaited_end == 0) {
+    substream.lost_end = std::max(substream.lost_end, header.index);
+  }
+  delivery.channel = header.channel;
+  delivery.priority = header.priority;
+  delivery.starts_batch = header.starts_batch;
+  delivery.ends_batch = header.ends_batch;
+  if (header.ends_batch && header.index == substream.next_index && substream.held.empty()) {
+    deliver_datagram(now, substream, delivery);
+    return;
+  }
+  const Payload payload = std::exchange(delivery.payload, {});
+  const TimePoint due_time = delivery.deadline - kReadMargin;
+  held_size_ += get_held_size(payload);
+  next_timeout_ = std::min(next_timeout_, due_time);
+  waiting_substreams_.insert(header.get_substream());
+  const bool extends_batch = !header.starts_batch && !header.ends_batch &&
+                             !substream.held.empty() &&
+                             substream.held.rbegin()->first + 1 == header.index;
+  substream.held.emplace(
+      header.index,
+      HeldDatagram{header.awaited_end, std::move(delivery), {payload.begin(), payload.end()}});
+  if (held_size_ > kMaxHeldSize) {
+    flush_datagrams(now);
+  } else if (due_time <= now || !extends_batch) {
+    advance_substream(now, substream, due_time <= now ? header.index + 1 : 0);
+  }
+  if (held_size_ == 0) {
+    next_timeout_ = kNever;
+  }
+}
+
+void StreamReceiver::handle_progress(TimePoint now, std::span<const SubstreamProgress> progress,
+                                     const ChannelSet& expected_channels) {
+  for (const SubstreamProgress& entry : progress) {
+    if (expected_channels[entry.get_channel()]) {
+      Substream& substream = get_substream(entry.substream, entry.get_channel());
+      substream.gap_start =
+          std::min(substream.gap_start, entry.expired_end + entry.unexpired_count);
+      advance_substream(now, substream, entry.expired_end);
+    }
+  }
+  expected_channels_ = expected_channels;
+}
+
+void StreamReceiver::release_datagrams(TimePoint now, TimePoint horizon) {
+  if (horizon < next_timeout_) {
+    return;
+  }
+  next_timeout_ = kNever;
+  std::erase_if(waiting_substreams_, [&](SubstreamId id) {
+    Substream& substream = substreams_.at(id);
+    std::uint64_t due_end = 0;
+    for (const auto& [index, datagram] : substream.held) {
+      due_end = datagram.delivery.deadline - kReadMargin <= horizon ? index + 1 : due_end;
+    }
+    advance_substream(now, substream, due_end);
+    for (const auto& [index, datagram] : substream.held) {
+      next_timeout_ = std::min(next_timeout_, datagram.delivery.deadline - kReadMargin);
+    }
+    return substream.held.empty();
+  });
+}
+
+void StreamReceiver::advance_substream(TimePoint now, Substream& substream, std::uint64_t end) {
+  do {
+    while (!substream.held.empty() && substream.held.begin()->first < end) {
+      auto node = substream.held.extract(substream.held.begin());
+      skip_to(substream, node.key());
+      HeldDatagram& datagram = node.mapped();
+      held_size_ -= get_held_size(datagram.payload);
+      datagram.delivery.payload = datagram.payload;
+      deliver_datagram(now, substream, datagram.delivery);
+    }
+    skip_to(substream, end);
+    end = substream.find_batch_end();
+  } while (end > 0);
+}
+
+void StreamReceiver::deliver_datagram(TimePoint now, Substream& substream,
+                                      const Delivery& delivery) {
+  const Substream*& latest = latest_substreams_[static_cast<std::size_t>(delivery.priority)];
+  // The first part of a batch could wait no longer, and another datagram has followed it.
+  const bool is_interrupted =
+      !delivery.starts_batch && substream.is_inside_batch && latest != &substream;
+  if (is_interrupted || now > delivery.deadline) {
+    substream.is_inside_batch = is_interrupted ? !delivery.ends_batch : substream.is_inside_batch;
+    skip_to(substream, substream.next_index + 1);
+    return;
+  }
+  latest = &substream;
+  substream.is_inside_batch = !delivery.ends_batch;
+  ++substream.next_index;
+  ++settled_count_;
+  handle_delivery_(delivery);
+}
+
+void StreamReceiver::skip_to(Substream& substream, std::uint64_t index) {
+  const std::uint64_t gap_start = std::max(substream.next_index, substream.gap_start);
+  if (index > substream.next_index) {
+    settled_count_ += index - std::exchange(substream.next_index, index);
+  }
+  if (index > gap_start) {
+    handle_gap_(index - gap_start);
+  }
+}
+
+void StreamReceiver::reset_stream(const ChannelSet& expected_channels) {
+  for (const auto& [id, substream] : substreams_) {
+    if (!substream.held.empty()) {
+      handle_gap_(substream.held.rbegin()->first + 1 -
+                  std::max(substream.next_index,
+                           std::min(substream.gap_start, substream.held.begin()->first)));
+    }
+  }
+  *this = {std::move(handle_delivery_), std::move(handle_gap_)};
+  expected_channels_ = expected_channels;
+}
+
+}  // namespace mpdgram::takeover

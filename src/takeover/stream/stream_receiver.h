@@ -1,0 +1,87 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "takeover/control_message.h"
+#include "takeover/host.h"
+
+namespace mpdgram::takeover {
+
+/// A held datagram is released this long before its deadline, so that it can be read in time.
+inline constexpr Duration kReadMargin = std::chrono::milliseconds{10};
+
+/// Restores the order of each substream of one stream, from what any number of gateways relay, and
+/// derives its gaps.
+///
+/// A route keeps the order of a substream, so a later datagram proves a loss on its own route. It
+/// waits only for the predecessors that StreamHeader::awaited_end names, and never until it is
+/// late. A batch is delivered at once when its end has arrived, so that no other datagram comes
+/// inside it.
+class StreamReceiver {
+ public:
+  /// Neither handler may call this object. A Delivery has the application's channel and flags.
+  StreamReceiver(std::function<void(const Delivery&)> handle_delivery,
+                 std::function<void(std::uint64_t count)> handle_gap)
+      : handle_delivery_(std::move(handle_delivery)), handle_gap_(std::move(handle_gap)) {}
+
+  /// `delivery` has the application's payload. Ignores an index that was delivered or is in a gap.
+  void insert_datagram(TimePoint now, const StreamHeader& header, Delivery delivery);
+  /// Makes gaps of the missing datagrams of `expected_channels` that have expired. A channel's gaps
+  /// start after the first `progress` that expects it, or with an earlier arrival.
+  void handle_progress(TimePoint now, std::span<const SubstreamProgress> progress,
+                       const ChannelSet& expected_channels = ~ChannelSet{});
+  /// Must be called at get_next_timeout.
+  void handle_timeout(TimePoint now) { release_datagrams(now, now); }
+  /// Ends the waits of all held datagrams.
+  void flush_datagrams(TimePoint now) { release_datagrams(now, kNever); }
+  /// Makes a gap of the held datagrams, and starts another stream. The gaps of `expected_channels`
+  /// start at index 0, as all do at first.
+  void reset_stream(const ChannelSet& expected_channels);
+
+  [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
+  /// Returns how many datagrams were delivered or are in gaps.
+  [[nodiscard]] std::uint64_t get_settled_count() const { return settled_count_; }
+
+ private:
+  struct HeldDatagram {
+    std::uint64_t awaited_end = 0;
+    Delivery delivery;  ///< Without its payload.
+    std::vector<std::byte> payload;
+  };
+  struct Substream {
+    /// Returns the index after the oldest batch if none of it can still arrive, and otherwise 0.
+    [[nodiscard]] std::uint64_t find_batch_end() const;
+
+    std::uint64_t gap_start = 0;  ///< Missing datagrams with lower indices are in no gap.
+    std::uint64_t next_index = 0;
+    std::uint64_t lost_end = 0;  ///< No missing datagram with a lower index can arrive.
+    std::map<std::uint64_t, HeldDatagram> held;  ///< By index.
+    bool is_inside_batch = false;                ///< The latest delivery has not ended its batch.
+  };
+
+  [[nodiscard]] Substream& get_substream(SubstreamId id, ChannelId channel);
+  /// Ends the waits of the datagrams that are due by `horizon`, and of their predecessors.
+  void release_datagrams(TimePoint now, TimePoint horizon);
+  /// Settles all indices below `end`, and then the batches that need not wait.
+  void advance_substream(TimePoint now, Substream& substream, std::uint64_t end);
+  void deliver_datagram(TimePoint now, Substream& substream, const Delivery& delivery);
+  void skip_to(Substream& substream, std::uint64_t index);
+
+  std::function<void(const Delivery&)> handle_delivery_;
+  std::function<void(std::uint64_t)> handle_gap_;
+  std::map<SubstreamId, Substream> substreams_;
+  std::set<SubstreamId> waiting_substreams_;  ///< Includes all that hold a datagram.
+  TimePoint next_timeout_ = kNever;           ///< No held datagram is due earlier.
+  ChannelSet expected_channels_ = ~ChannelSet{};
+  /// By Priority: the substream of the latest delivery.
+  std::array<const Substream*, kPriorityCount> latest_substreams_{};
+  std::uint64_t settled_count_ = 0;
+  std::size_t held_size_ = 0;  ///< In bytes.
+};
+
+}  // namespace mpdgram::takeover
