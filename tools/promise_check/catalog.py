@@ -153,6 +153,7 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     control_checks.check_planned_move_flag:
         change_field("events", "is_planned_move", lambda _: True),
     relay_checks.check_relayed_losses_have_gaps: lose_relayed_datagrams_silently,
+    relay_checks.check_operator_sequence_is_complete: lose_relayed_datagrams_silently,
     relay_checks.check_relayed_batch_flags:
         change_field("deliveries", "batch_flags", lambda _: [False, False]),
     relay_checks.check_reconciled_commands: deny_delivered_commands,

@@ -156,7 +156,7 @@ def check_tail_gaps(history: History) -> Iterator[str]:
 
 def check_delivered_was_transmitted(history: History) -> Iterator[str]:
     """Also shows that the relays understand the packets, which other checks rely on."""
-    streams = {get_incoming_stream(entry.connection) for entry in history.log_entries}
+    streams = set(map(get_incoming_stream, history.connections))
     for position in history.deliveries_by_position.keys() - history.transmitted_positions:
         if position[0] in streams:
             yield f"{position} was delivered, and no relay has seen it"

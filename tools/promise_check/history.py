@@ -116,10 +116,13 @@ class History:
         return dict(deliveries)
 
     @cached_property
+    def connections(self) -> set[log_reader.LoggedConnection]:
+        return {entry.connection for entry in self.log_entries}
+
+    @cached_property
     def transmitted_positions(self) -> set[Position]:
         """The datagrams that a relay saw, on the connections that some log identifies."""
-        connections = {entry.connection.connection_id: entry.connection
-                       for entry in self.log_entries}
+        connections = {connection.connection_id: connection for connection in self.connections}
         return {(Stream(connection.robot, connection.epoch, packet.is_uplink), packet.sequence)
                 for packet in self.packets if (connection := connections.get(packet.connection_id))}
 
@@ -133,6 +136,14 @@ class History:
         return ({record.launch_id for record in self.exits if record.signal == "SIGKILL"}
                 | {kill.launch_id for kill in self.client_kills})
 
+    @cached_property
+    def _logged_positions_by_kind(self) -> dict[int, set[Position]]:
+        streams = {connection: get_incoming_stream(connection) for connection in self.connections}
+        positions = defaultdict(set)
+        for connection, kind, sequence in self.log_entries:
+            positions[kind].add((streams[connection], sequence))
+        return positions
+
     def get_events(self, kind: str) -> dict[Stream, records.ConnectionEvent]:
         """Return the events of `kind` at nodes that see whole connections, by incoming stream."""
         return {get_incoming_stream(event): event for event in self.events
@@ -140,8 +151,7 @@ class History:
 
     def get_logged_positions(self, kind: int) -> set[Position]:
         """Return the positions that the receivers logged with the record type `kind`."""
-        return {(get_incoming_stream(entry.connection), entry.sequence)
-                for entry in self.log_entries if entry.kind == kind}
+        return self._logged_positions_by_kind[kind]
 
     def find_send_result(self, outcome: records.Outcome) -> records.SendResult | None:
         return self.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
@@ -165,6 +175,10 @@ class History:
     def has_fault(self, node: str, kind: str, start_time: float, end_time: float) -> bool:
         return any(fault.node == node and fault.kind == kind and fault.start_time <= end_time
                    and start_time <= fault.end_time for fault in self.faults)
+
+    def has_client_kill(self, node: str, start_time: float, end_time: float) -> bool:
+        return any(kill.node == node and start_time <= kill.time <= end_time
+                   for kill in self.client_kills)
 
     def has_complete_log(self, node: str, start_time: float, end_time: float) -> bool:
         """Return whether one process ran in this interval, with a disk, and exited in order."""

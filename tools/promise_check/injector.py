@@ -87,7 +87,8 @@ class Injector:
             self._application.send_signal(Signals.SIGUSR1)
             if self._application.wait(PROCESS_TIMEOUT_S) != -Signals.SIGKILL:
                 raise ChildProcessError(f"the client of {self._node.name} failed")
-            self._recorder.write_record(ClientKill(self._application_launch_id))
+            self._recorder.write_record(
+                ClientKill(self._application_launch_id, self._node.name, time.time()))
             self._wait_until(fault.end_time)
             self._application = self._start_application()
         elif fault.kind == FaultKind.REVOKE:

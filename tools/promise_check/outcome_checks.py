@@ -87,7 +87,7 @@ def check_reconcile(history: History) -> Iterator[str]:
     sent, acknowledged = (
         {(get_outgoing_stream(entry.connection), entry.sequence) for entry in history.log_entries
          if entry.kind == kind} for kind in (log_reader.SENT, log_reader.ACKNOWLEDGED))
-    sender_streams = {get_outgoing_stream(entry.connection) for entry in history.log_entries}
+    sender_streams = set(map(get_outgoing_stream, history.connections))
     for position in ((sent | delivered | forwarded) - acknowledged) | history.resolutions.keys():
         stream, sequence = position
         expected = "indeterminate"

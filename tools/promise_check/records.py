@@ -144,6 +144,8 @@ class ProcessExit(NamedTuple):
 
 class ClientKill(NamedTuple):
     launch_id: int
+    node: str
+    time: float
 
 
 class Shutdown(NamedTuple):
@@ -176,6 +178,6 @@ def read_records() -> Iterator[Record]:
         if path.stat().st_size == 0:
             continue
         with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-            for line in mapping[:mapping.find(b"\0")].split(b"\n")[:-1]:
-                type_name, *fields = json.loads(line)
-                yield record_types[type_name](*fields)
+            lines = mapping[:mapping.find(b"\0")].split(b"\n")[:-1]
+        for fields in json.loads(b"[%b]" % b",".join(lines)):
+            yield record_types[fields[0]]._make(fields[1:])

@@ -1,68 +1,116 @@
 """Safety checks of what passes between the drivable robots and their operators."""
 
 import bisect
-import math
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from typing import NamedTuple
 
+from .control_checks import can_be_new_takeover
+from .delivery_checks import can_have_missed_expiry
 from .history import History, Stream, get_outgoing_stream, is_operator
-from .plan import CHANNELS, LEASE_DURATION_S, LEASED_ROBOT, NODES
+from .plan import CHANNELS, LEASED_ROBOT, NODES
 from .receipt_checks import was_forwarded_in_time, was_read_in_time
-from .records import ConnectionEvent, Delivery, Gap, Offer, Outcome
+from .records import ConnectionEvent, Delivery, Discard, Gap, Offer, Outcome
 
-ACTIVITY_INTERVAL_S = 0.1
-# A stalled host delivers in no interval, so it extends the time that a notice may take.
-NOTICE_ACTIVITY_INTERVAL_COUNT = 15
+Flow = tuple[str, str, int]  # A sender, a robot and a channel.
+
+
+class Loss(NamedTuple):
+    """`offer` was transmitted, and is missing between two deliveries of its channel."""
+
+    offer: Offer
+    previous: Delivery
+    successor: Delivery
 
 
 def is_relayed(delivery: Delivery) -> bool:
     return is_operator(delivery.node) or is_operator(delivery.sender)
 
 
-def group_transmitted_offers(history: History) -> dict[tuple[str, int], list[Offer]]:
-    """Return the offers that a delivery or an outcome shows to have left, by node and channel."""
-    payload_ids = {delivery.payload_id for delivery in history.deliveries}
+def get_position(record: Delivery | Gap) -> tuple[int, int]:
+    return record.epoch, record.sequence
+
+
+def group_transmitted_offers(history: History) -> dict[Flow, list[Offer]]:
+    """Return the offers that a delivery or an outcome shows to have left their node."""
+    robots = {delivery.payload_id: delivery.robot for delivery in history.deliveries}
     for outcome in history.outcomes:
         result = history.find_send_result(outcome)
         if result and outcome.outcome != "refused" and outcome.sequence:
-            payload_ids.add(result.payload_id)
+            robots[result.payload_id] = outcome.robot
     offers = defaultdict(list)
     for offer in history.offers:
-        if offer.payload_id in payload_ids:
-            offers[offer.node, offer.channel].append(offer)
+        if offer.payload_id in robots:
+            offers[offer.node, robots[offer.payload_id], offer.channel].append(offer)
     return offers
 
 
-def list_notice_times(history: History, receiver: str, sender: str) -> list[float]:
-    """Return the times of the gaps and the unplanned resets, and of the takeover's restarts."""
-    first_events = {event.launch_id: event for event in reversed(history.events)}
-    notices: list[Gap | ConnectionEvent] = [*history.gaps, *first_events.values(), *(
-        event for event in history.events if event.kind == "reset" and not event.is_planned_move)]
-    return sorted([notice.time for notice in notices if notice.node == receiver]
-                  + [record.time for record in history.exits if record.node in (receiver, sender)])
+def group_losses(history: History) -> dict[tuple[str, str], list[Loss]]:
+    """Return the losses by receiver and robot, in the order of their successors."""
+    offers_by_flow = group_transmitted_offers(history)
+    latest_deliveries: dict[tuple[str, Flow], Delivery] = {}
+    losses: dict[tuple[str, str], list[Loss]] = defaultdict(list)
+    for delivery in filter(is_relayed, history.deliveries):
+        flow = (delivery.sender, delivery.robot, delivery.channel)
+        offers = offers_by_flow[flow]
+        previous = latest_deliveries.get((delivery.node, flow), delivery)
+        latest_deliveries[delivery.node, flow] = delivery
+        start = bisect.bisect(offers, previous.payload_id, key=lambda offer: offer.payload_id)
+        end = bisect.bisect_left(offers, delivery.payload_id, key=lambda offer: offer.payload_id)
+        losses[delivery.node, delivery.robot] += [
+            Loss(offer, previous, delivery) for offer in offers[start:end]]
+    return losses
+
+
+def is_interrupted(history: History, loss: Loss) -> bool:
+    """Return whether a reset, a restart or the end of a takeover can have replaced the gap."""
+    previous, successor = loss.previous, loss.successor
+    start_time = history.get_offer_time(previous)
+    if (history.find_exit(successor.node, start_time).time <= successor.time
+            or history.has_client_kill(successor.node, start_time, successor.time)):
+        return True
+    if is_operator(successor.sender) and can_be_new_takeover(history, previous, successor):
+        return True
+    if is_operator(successor.node):
+        return previous.epoch != successor.epoch
+    return any(event.node == successor.node and event.kind == "reset"
+               and previous.epoch <= event.epoch < successor.epoch and not event.is_planned_move
+               for event in history.events)
 
 
 def check_relayed_losses_have_gaps(history: History) -> Iterator[str]:
-    """Each loss between two deliveries of a channel has a gap or an unplanned reset."""
-    flows = defaultdict(list)
-    for delivery in filter(is_relayed, history.deliveries):
-        flows[delivery.node, delivery.sender, delivery.channel].append(delivery)
-    offers_by_flow = group_transmitted_offers(history)
-    for (node, sender, channel), deliveries in flows.items():
-        times = list_notice_times(history, node, sender)
-        offers = offers_by_flow[sender, channel]
-        active_times = sorted({delivery.time // ACTIVITY_INTERVAL_S * ACTIVITY_INTERVAL_S
-                               for delivery in history.deliveries if delivery.node == node})
-        for previous, delivery in pairwise(deliveries):
-            index = bisect.bisect(offers, previous.payload_id, key=lambda offer: offer.payload_id)
-            end_index = bisect.bisect(active_times, delivery.time) + NOTICE_ACTIVITY_INTERVAL_COUNT
-            end_time = max(delivery.time + LEASE_DURATION_S,
-                           active_times[end_index] if end_index < len(active_times) else math.inf)
-            if (0 < index < len(offers) and offers[index].payload_id < delivery.payload_id
-                    and end_time < deliveries[-1].time
-                    and not any(offers[index - 1].time <= time <= end_time for time in times)):
-                yield f"{offers[index]} was lost before {delivery}, without a gap or a reset"
+    """Each loss has a gap number of its own, between the two deliveries that surround it."""
+    gaps = defaultdict(list)
+    notices: list[Gap | Discard] = [*history.gaps, *history.discards]
+    for gap in notices:
+        gaps[gap.node, gap.robot].append((gap.epoch, gap.sequence))
+    for receiver, losses in group_losses(history).items():
+        unused_gaps = sorted(set(gaps[receiver]))
+        for loss in losses:
+            if is_interrupted(history, loss):
+                continue
+            index = bisect.bisect(unused_gaps, get_position(loss.previous))
+            if index < len(unused_gaps) and unused_gaps[index] < get_position(loss.successor):
+                del unused_gaps[index]
+            elif not can_have_missed_expiry(history, loss.successor):
+                yield f"{loss.offer} was lost before {loss.successor}, without a gap or a reset"
+
+
+def check_operator_sequence_is_complete(history: History) -> Iterator[str]:
+    """An operator's applications read all channels, so each number is delivered or in a gap."""
+    known: list[Delivery | Gap | Discard] = [*history.deliveries, *history.gaps, *history.discards]
+    positions = {record[:4] for record in known if is_operator(record.node)}
+    latest_deliveries: dict[tuple[str, str, int], Delivery] = {}
+    for delivery in history.deliveries:
+        if is_operator(delivery.node):
+            connection = delivery[:3]
+            previous = latest_deliveries.get(connection, delivery)
+            latest_deliveries[connection] = delivery
+            missing = [sequence for sequence in range(previous.sequence, delivery.sequence)
+                       if (*connection, sequence) not in positions]
+            if (missing and not can_have_missed_expiry(history, delivery)
+                    and not history.has_client_kill(delivery.node, previous.time, delivery.time)):
+                yield f"{missing} before {delivery} are neither delivered nor in a gap"
 
 
 def check_relayed_batch_flags(history: History) -> Iterator[str]:
@@ -110,8 +158,8 @@ def check_reconciled_relayed_datagrams(history: History) -> Iterator[str]:
             result = history.results_by_payload[offer.payload_id]
             offers_by_size[offer.size].append(
                 (offer, result.capture_time + CHANNELS[offer.channel].lifetime_s))
-    epochs = {entry.connection.connection_id: entry.connection.epoch
-              for entry in history.log_entries if entry.connection.robot == LEASED_ROBOT}
+    epochs = {connection.connection_id: connection.epoch
+              for connection in history.connections if connection.robot == LEASED_ROBOT}
     offer_times = defaultdict(list)
     for (stream, sequence), delivery in history.deliveries_by_position.items():
         if stream.robot == LEASED_ROBOT and delivery.payload_id in history.offers_by_payload:
