@@ -38,7 +38,7 @@ class HistoryBuilder:
 
     def __init__(self) -> None:
         self.history = History(PLAN, [], [], [], [], [], [], [], [], [], [], [], [], set(), set(),
-                               SHUTDOWN_TIME)
+                               set(), SHUTDOWN_TIME)
         self._epochs = itertools.count(100)
         self._payload_ids = itertools.count(1000)
         self._launch_ids = itertools.count(1000)
@@ -109,6 +109,9 @@ class HistoryBuilder:
             history.log_entries.add(
                 log_reader.LogEntry(connection.get_logged_connection(node), kind, sequence))
         reported_sequence = offer.payload_id if is_operator(sender) else sequence
+        if is_operator(sender):
+            history.command_entries.add(log_reader.CommandEntry(
+                receiver, "gap" if is_lost else resolution, reported_sequence))
         if not is_acknowledged:
             history.resolutions[
                 Stream(connection.robot, connection.epoch, is_uplink), sequence] = resolution

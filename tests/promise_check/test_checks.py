@@ -63,6 +63,8 @@ def test_violation_fails_the_run(history, is_safety_only):
 def test_unexercised_check_invalidates_only_a_run_with_timing_checks(history):
     without_preemption = replace(history, deliveries=[
         delivery for delivery in history.deliveries
-        if delivery.sender != "supervisor" or delivery.time < 102])
+        if delivery.sender != "supervisor" or delivery.time < 102], command_entries={
+            entry for entry in history.command_entries
+            if (entry.robot, entry.sequence) in history.commands_by_sequence})
     assert check_history(without_preemption, is_safety_only=True) == ExitStatus.PASSED
     assert check_history(without_preemption, is_safety_only=False) == ExitStatus.INVALID_RUN

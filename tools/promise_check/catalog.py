@@ -156,6 +156,8 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     relay_checks.check_operator_sequence_is_complete: lose_relayed_datagrams_silently,
     relay_checks.check_relayed_batch_flags:
         change_field("deliveries", "batch_flags", lambda _: [False, False]),
+    relay_checks.check_command_log_is_accurate: lambda history: replace(history, command_entries={
+        entry._replace(result="gap") for entry in history.command_entries}),
     relay_checks.check_reconciled_commands: deny_delivered_commands,
     relay_checks.check_reconciled_relayed_datagrams: deny_relayed_datagrams,
     relay_checks.check_operator_event_order:

@@ -12,6 +12,9 @@ from typing import Any, NamedTuple
 from . import log_reader, records
 from .plan import NODES, Permission, Plan, Role
 
+# Commands count from a random 52-bit number, and the datagrams of a connection from 0.
+MIN_COMMAND_SEQUENCE = 1 << 24
+
 
 class Stream(NamedTuple):
     """One direction of one connection."""
@@ -72,6 +75,7 @@ class History:
     client_kills: list[records.ClientKill]
     log_entries: set[log_reader.LogEntry]
     relayed_datagrams: set[log_reader.RelayedDatagram]
+    command_entries: set[log_reader.CommandEntry]
     shutdown_time: float
     reconcile_status: int = 0
     resolutions: dict[Position, str] = field(default_factory=dict)
@@ -92,21 +96,35 @@ class History:
 
     @cached_property
     def deliveries_by_position(self) -> dict[Position, records.Delivery]:
-        """Omits the copies that gateways relay to operators, as does `gaps_by_position`."""
-        return {(get_incoming_stream(delivery), delivery.sequence): delivery
-                for delivery in self.deliveries if not is_operator(delivery.node)}
+        """By the position in packets and logs. Only an outcome names that at a drivable robot."""
+        deliveries = {(get_incoming_stream(delivery), delivery.sequence): delivery
+                      for delivery in self.deliveries if not has_takeovers(delivery.node)}
+        for outcome in self.outcomes:
+            if (has_takeovers(outcome.robot) and NODES[outcome.node].role == Role.GATEWAY
+                    and (result := self.find_send_result(outcome))
+                    and outcome.sequence is not None):
+                for delivery in self.deliveries_by_payload.get(result.payload_id, ()):
+                    deliveries[get_outgoing_stream(outcome), outcome.sequence] = delivery
+        return deliveries
+
+    @cached_property
+    def commands_by_sequence(self) -> dict[tuple[str, int], int]:
+        """The payloads of the clients' commands, by robot and the sequence number in its log."""
+        return {(outcome.robot, outcome.sequence): result.payload_id for outcome in self.outcomes
+                if is_operator(outcome.node) and outcome.sequence
+                and (result := self.find_send_result(outcome))}
 
     @cached_property
     def gaps_by_position(self) -> dict[Position, records.Gap]:
         return {(get_incoming_stream(gap), gap.sequence): gap
-                for gap in self.gaps if not is_operator(gap.node)}
+                for gap in self.gaps if not has_takeovers(gap.node)}
 
     @cached_property
     def read_positions(self) -> set[Position]:
         """Includes what an application has discarded itself, and so knows of without a gap."""
         return self.deliveries_by_position.keys() | {
             (get_incoming_stream(discard), discard.sequence)
-            for discard in self.discards if not is_operator(discard.node)}
+            for discard in self.discards if not has_takeovers(discard.node)}
 
     @cached_property
     def deliveries_by_payload(self) -> dict[int, list[records.Delivery]]:
@@ -196,7 +214,7 @@ def add_resolutions(history: History, binary: Path) -> History:
     Path("reconcile.stderr").write_bytes(result.stderr)
     names = {path.read_text(): path.stem for path in Path().glob("*.pub")}
     resolutions = {}
-    command_resolutions: dict[CommandId, str] = {}
+    command_rows: dict[CommandId, list[str]] = defaultdict(list)
     for row in json.loads(result.stdout)["ranges"]:
         robot = names.get(row["robot"], row["robot"].rpartition("/")[2])  # Without the role.
         if robot in NODES and not is_operator(robot):
@@ -204,10 +222,13 @@ def add_resolutions(history: History, binary: Path) -> History:
             for offset in range(row["count"]):
                 resolutions[stream, row["first_sequence"] + offset] = row["resolution"]
         elif robot in NODES and row["direction"] == "up":
-            for offset in range(row["count"]):
-                command_resolutions[robot, row["first_sequence"] + offset] = row["resolution"]
+            first_sequence = row["first_sequence"]
+            if first_sequence >= MIN_COMMAND_SEQUENCE:
+                for sequence in range(first_sequence, first_sequence + row["count"]):
+                    command_rows[robot, sequence].append(row["resolution"])
     return replace(history, reconcile_status=result.returncode, resolutions=resolutions,
-                   command_resolutions=command_resolutions)
+                   command_resolutions={command: ",".join(rows)
+                                        for command, rows in command_rows.items()})
 
 
 def add_command_senders(deliveries: list[records.Delivery],
@@ -223,11 +244,11 @@ def load_history(plan: Plan) -> History:
     groups: dict[type, list[Any]] = defaultdict(list)
     for record in records.read_records():
         groups[type(record)].append(record)
-    log_entries, relayed_datagrams = log_reader.read_logs(Path("state"))
     return History(
         plan, groups[records.Offer], groups[records.SendResult],
         add_command_senders(groups[records.Delivery], groups[records.Offer]), groups[records.Gap],
         groups[records.Outcome], groups[records.ConnectionEvent], groups[records.LeaseEvent],
         groups[records.DataPacket], groups[records.AppliedFault], groups[records.Discard],
-        groups[records.ProcessExit], groups[records.ClientKill], log_entries, relayed_datagrams,
+        groups[records.ProcessExit], groups[records.ClientKill],
+        *log_reader.read_logs(Path("state")),
         min((shutdown.time for shutdown in groups[records.Shutdown]), default=math.inf))

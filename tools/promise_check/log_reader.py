@@ -13,6 +13,7 @@ DELIVERED, GAP, SENT, ACKNOWLEDGED, REFUSED, OPENED, CLOSED, EVENT = range(8)
 FORWARDED = 0x40  # DELIVERED with this tag bit.
 IMPLIED_CONNECTION, IMPLIED_SEQUENCE, IMPLIED_SEND_ID = 0x08, 0x10, 0x20
 NAMES_CLIENT, LISTS_COUNTERS = 0x40, 0xC0
+COMMANDS_EVENT = 6
 KEY_SIZE = 32
 KEY_PREFIX_SIZE = 8
 
@@ -40,23 +41,24 @@ class RelayedDatagram(NamedTuple):
     sequence: int
 
 
+class CommandEntry(NamedTuple):
+    """What a robot has logged of a command. `sequence` is that of the operator's outcome."""
+
+    robot: str
+    result: str  # "delivered", "forwarded" or "gap".
+    sequence: int
+
+
+class Logs(NamedTuple):
+    entries: set[LogEntry]
+    relayed_datagrams: set[RelayedDatagram]
+    command_entries: set[CommandEntry]
+
+
 def read_integer(stream: io.BytesIO) -> int:
     """Read an unsigned LEB128 integer."""
     byte = stream.read(1)[0]
     return byte if byte < 0x80 else byte & 0x7F | read_integer(stream) << 7
-
-
-def read_relayed_datagrams(stream: io.BytesIO) -> set[tuple[int, int, int]]:
-    """Read an event, and return the robot's key prefix, epoch and sequence number of each."""
-    read_integer(stream)  # The kind.
-    subject = stream.read(read_integer(stream))
-    detail = stream.read(read_integer(stream))
-    count = read_integer(stream)
-    read_integer(stream)  # The age.
-    if subject != b"relayed":
-        return set()
-    key_prefix, epoch, first_sequence, *_ = map(int, detail.split())
-    return {(key_prefix, epoch, first_sequence + offset) for offset in range(count)}
 
 
 def read_frames(content: bytes) -> Iterator[bytes]:
@@ -75,7 +77,8 @@ class SegmentReader:
         self._content = path.read_bytes()
         self._node = node
         self._connections: dict[int, LoggedConnection] = {}
-        self.relayed_datagrams: set[tuple[int, int, int]] = set()
+        self.relayed_datagrams: set[tuple[int, int, int]] = set()  # With the robot's key prefix.
+        self.command_entries: set[CommandEntry] = set()
         self.robots_by_key_prefix: dict[int, str] = {}
 
     def read_entries(self) -> Iterator[LogEntry]:
@@ -93,7 +96,7 @@ class SegmentReader:
                 self._connections[number] = self._read_connection(stream)
                 continue
             if kind == EVENT:
-                self.relayed_datagrams |= read_relayed_datagrams(stream)
+                self._read_event(stream)
                 continue
             count_or_reason = read_integer(stream)
             if kind == CLOSED:
@@ -113,6 +116,21 @@ class SegmentReader:
                     read_integer(stream)
                 read_integer(stream)
 
+    def _read_event(self, stream: io.BytesIO) -> None:
+        kind = read_integer(stream)
+        subject = stream.read(read_integer(stream))
+        detail = stream.read(read_integer(stream))
+        offsets = range(read_integer(stream))
+        read_integer(stream)  # The age.
+        if kind == COMMANDS_EVENT and subject == b"relayed":
+            key_prefix, epoch, first_sequence, *_ = map(int, detail.split())
+            self.relayed_datagrams.update(
+                (key_prefix, epoch, first_sequence + offset) for offset in offsets)
+        elif kind == COMMANDS_EVENT and subject in (b"delivered", b"forwarded", b"gap"):
+            self.command_entries.update(
+                CommandEntry(self._node, subject.decode(), int(detail.split()[0]) + offset)
+                for offset in offsets)
+
     def _read_connection(self, stream: io.BytesIO) -> LoggedConnection:
         connection_id, epoch = read_integer(stream), read_integer(stream)
         key_prefix = int.from_bytes(stream.read(2 * KEY_SIZE)[:KEY_PREFIX_SIZE], "big")
@@ -123,12 +141,14 @@ class SegmentReader:
         return LoggedConnection(self._node, robot, epoch, connection_id)
 
 
-def read_logs(state_root: Path) -> tuple[set[LogEntry], set[RelayedDatagram]]:
-    """Return the entries and relayed datagrams of each `state_root`/NODE or NODE.SUFFIX."""
+def read_logs(state_root: Path) -> Logs:
+    """Read the logs of each `state_root`/NODE or NODE.SUFFIX."""
     readers = [SegmentReader(path, directory.stem) for directory in state_root.iterdir()
                for path in directory.glob("log/*.mlog")]
     entries = {entry for reader in readers for entry in reader.read_entries()}
     robots = {key_prefix: robot for reader in readers
               for key_prefix, robot in reader.robots_by_key_prefix.items()}
-    return entries, {RelayedDatagram(robots[key_prefix], epoch, sequence) for reader in readers
-                     for key_prefix, epoch, sequence in reader.relayed_datagrams}
+    return Logs(entries,
+                {RelayedDatagram(robots[key_prefix], epoch, sequence) for reader in readers
+                 for key_prefix, epoch, sequence in reader.relayed_datagrams},
+                {entry for reader in readers for entry in reader.command_entries})

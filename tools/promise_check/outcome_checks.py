@@ -1,5 +1,6 @@
 """Safety checks of outcomes, logs and resets. Each yields its violations."""
 
+import operator
 from collections import Counter
 from collections.abc import Iterator
 
@@ -33,8 +34,10 @@ def check_acknowledged_was_received(history: History) -> Iterator[str]:
         if not deliveries:
             yield f"{outcome} has no delivery"
         for delivery in deliveries:
-            if not is_operator(outcome.node) and not is_operator(delivery.node) and (
-                    (outcome.epoch, outcome.sequence) != (delivery.epoch, delivery.sequence)):
+            # A driven robot takes a higher number if commands have used the connection's.
+            compare = operator.le if NODES[delivery.node].is_drivable else operator.eq
+            if not is_operator(outcome.node) and not is_operator(delivery.node) and not compare(
+                    (outcome.epoch, outcome.sequence), (delivery.epoch, delivery.sequence)):
                 yield f"{outcome} names another position than {delivery}"
 
 
@@ -118,9 +121,10 @@ def check_one_reset(history: History) -> Iterator[str]:
     for stream, event in history.get_events("connected").items():
         if stream not in resets and history.find_exit(event.node, event.time).signal != "SIGKILL":
             yield f"{event} has no reset"
-    for (stream, _), delivery in history.deliveries_by_position.items():
-        if stream in resets and delivery.time > resets[stream].time:
-            yield f"{delivery} follows {resets[stream]}"
+    for delivery in history.deliveries:
+        reset = resets.get(get_incoming_stream(delivery))
+        if reset and delivery.node == reset.node and delivery.time > reset.time:
+            yield f"{delivery} follows {reset}"
 
 
 def check_client_resets(history: History) -> Iterator[str]:

@@ -48,7 +48,10 @@ def list_claimed_payloads(history: History, outcome_name: str, log_kind: int) ->
     results = (history.find_send_result(outcome) for outcome in history.outcomes
                if outcome.outcome == outcome_name)
     deliveries = map(history.deliveries_by_position.get, history.get_logged_positions(log_kind))
-    return {record.payload_id for record in (*results, *deliveries) if record}
+    commands = {history.commands_by_sequence.get((entry.robot, entry.sequence))
+                for entry in history.command_entries if entry.result == outcome_name}
+    return ({record.payload_id for record in (*results, *deliveries) if record}
+            | {payload_id for payload_id in commands if payload_id is not None})
 
 
 def check_delivered_was_read_in_time(history: History) -> Iterator[str]:
@@ -67,6 +70,10 @@ def check_plain_socket_is_never_delivered(history: History) -> Iterator[str]:
             if not has_takeovers(robot) or (
                     node == robot and position in history.deliveries_by_position):
                 yield f"{entry} confirms a read from a plain socket"
+    for command in history.command_entries:
+        if command.result == "delivered" and history.plan.get_application_kind(
+                command.robot) == ApplicationKind.PLAIN_SOCKET:
+            yield f"{command} confirms a read from a plain socket"
 
 
 def check_forwarded_was_sent_in_time(history: History) -> Iterator[str]:
@@ -95,11 +102,17 @@ def list_unlogged_reads(history: History) -> list[Delivery]:
     streams = {stream for stream, event in history.get_events("connected").items()
                if history.has_complete_log(event.node, event.time, event.time)}
     logged = history.get_logged_positions(DELIVERED) | history.get_logged_positions(FORWARDED)
-    return [delivery for position, delivery in history.deliveries_by_position.items()
-            if position[0] in streams and position not in logged
-            and (history.plan.get_application_kind(delivery.node) != ApplicationKind.RECEIPTS
-                 or (delivery.receipt_time < math.inf
-                     and delivery.read_time <= delivery.time + delivery.remaining_lifetime_s))]
+    reads = [delivery for position, delivery in history.deliveries_by_position.items()
+             if position[0] in streams and position not in logged]
+    reads += [delivery for (robot, sequence), payload_id in history.commands_by_sequence.items()
+              if not any((robot, result, sequence) in history.command_entries
+                         for result in ("delivered", "forwarded"))
+              for delivery in history.deliveries_by_payload.get(payload_id, ())
+              if get_incoming_stream(delivery) in streams]
+    return [delivery for delivery in reads
+            if history.plan.get_application_kind(delivery.node) != ApplicationKind.RECEIPTS
+            or (delivery.receipt_time < math.inf
+                and delivery.read_time <= delivery.time + delivery.remaining_lifetime_s)]
 
 
 def check_log_is_complete(history: History) -> Iterator[str]:

@@ -1,16 +1,18 @@
 """Safety checks of what passes between the drivable robots and their operators."""
 
 import bisect
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from .control_checks import can_be_new_takeover
-from .delivery_checks import can_have_missed_expiry
+from .delivery_checks import can_have_missed_expiry, find_repetitions
 from .history import History, Stream, get_outgoing_stream, is_operator
 from .plan import CHANNELS, LEASED_ROBOT, NODES
 from .receipt_checks import was_forwarded_in_time, was_read_in_time
 from .records import ConnectionEvent, Delivery, Discard, Gap, Offer, Outcome
+
+MAX_STREAM_HEADER_SIZE = 20
 
 Flow = tuple[str, str, int]  # A sender, a robot and a channel.
 
@@ -129,8 +131,25 @@ def is_resolution_true(history: History, payload_id: int, resolution: str | None
     return resolution != "not_delivered" or payload_id not in history.deliveries_by_payload
 
 
+def check_command_log_is_accurate(history: History) -> Iterator[str]:
+    """A robot logs no gap for a command that was read, and no more reads than there were."""
+    read_counts = Counter(delivery.node for delivery in history.deliveries
+                          if is_operator(delivery.sender))
+    yield from find_repetitions((entry.robot, entry.sequence) for entry in history.command_entries)
+    for entry in history.command_entries:
+        payload_id = history.commands_by_sequence.get((entry.robot, entry.sequence))
+        if entry.result != "gap":
+            read_counts[entry.robot] -= 1
+        elif payload_id in history.deliveries_by_payload:
+            yield f"{entry} was delivered"
+    yield from (f"{robot} has logged {-count} more commands than it has read"
+                for robot, count in read_counts.items() if count < 0)
+
+
 def check_reconciled_commands(history: History) -> Iterator[str]:
-    """The row of an unknown command agrees with what the robot's application has read."""
+    """The one row of an unknown command agrees with what the robot's application has read."""
+    yield from (f"{command} has the rows {resolution}"
+                for command, resolution in history.command_resolutions.items() if "," in resolution)
     for outcome in history.outcomes:
         result = history.find_send_result(outcome)
         if result and outcome.outcome in ("unknown", "forwarded") and is_operator(outcome.node):
@@ -174,7 +193,8 @@ def check_reconciled_relayed_datagrams(history: History) -> Iterator[str]:
             if resolution != "indeterminate" and not any(
                     offer.time <= packet.time and min_send_time <= deadline
                     and is_resolution_true(history, offer.payload_id, resolution)
-                    for offer, deadline in offers_by_size[packet.end]):
+                    for size in range(packet.end - MAX_STREAM_HEADER_SIZE, packet.end + 1)
+                    for offer, deadline in offers_by_size[size]):
                 yield f"{stream}: {packet.sequence} is falsely resolved as {resolution}"
 
 
