@@ -48,3 +48,11 @@ daemon wrote 7.1 GB per day, because nothing told it to slow down.
 Each commit then costs about 20 KB, so 550 ms would not be enough. At one per 2 s the daemon writes
 0.88 GB per day. A closing peer waits only 1 s for its outcomes, so the interval is suspended for a
 second whenever a connection opens.
+
+## btrfs
+
+btrfs writes 74 kB for any sync, so a commit every 2 s costs 3.4 GB per day. [No way of writing](bugs/O14-wear-and-memory.md) reduces that, and a second series on Linux 7.3 gave the same figures:
+73.7 kB with and without `FS_NOCOW_FL` and `O_DIRECT`, and 135 to 143 kB with `msync` or `O_DSYNC`. Even an overwrite in place changes the inode, so the sync copies two nodes of the log tree to both metadata copies.
+
+Staying under 1 GB would need a commit only every 7 s, but an outcome becomes `unknown` after 4 s. So this is a limit of the file system, and no longer listed as a bug.
+After `mkfs.btrfs -m single -n 4096`, a sync writes 16 kB, and the daemon 0.75 GB per day (one run of 62 s).

@@ -39,8 +39,7 @@ erase up to 30 s of a robot's events, which are the evidence of an accident, and
 
 ## Test
 
-`test_reconcile_needs_under_one_kilobyte_per_segment`, and an expected failure in
-`tests/known_issues/test_storage_issues.py`.
+`test_reconcile_needs_under_one_kilobyte_per_segment`. The wear is a documented limit of btrfs; see [flash wear](../flash-wear.md#btrfs).
 
 ## Cost
 
