@@ -26,6 +26,10 @@ The rest was the reloader: ordered maps and string sets of the whole file, and t
 | Before | 404 | 3.4 | 0.8 | 100,112 |
 | The directory and the hash tables | 86, and 100 after a reload | 0.27 to 0.37 | 0.3 | 113 |
 | One copy of the text, and `malloc_trim` after a reload | 87, and 84 after a reload | 0.29 | 0.35 | 113 |
+| A fixed `M_MMAP_THRESHOLD` instead of `malloc_trim` | 59, and 62 after a reload | 0.30 | 0.4 | 119 |
+
+Those runs had no connection. A model that tested the change with a takeover found 50 MiB more: the relay kept a deque by `PeerId`, so one lookup of the last robot cost each worker 6.5 MiB. It is a hash table now.
+A revoked key stays in the directory, because its `PeerId` must stay valid. Replacing all 100,000 keys therefore adds about 15 MiB until the next restart.
 
 ## The series
 

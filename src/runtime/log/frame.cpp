@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/error.h"
 #include "core/wire/byte_io.h"
 
@@ -115,7 +114,8 @@ void append_frame(std::vector<std::byte>& output, std::span<const std::byte> pay
   output.insert(output.end(), payload.begin(), payload.end());
 }
 
-std::optional<std::span<const std::byte>> parse_frame(std::span<const std::byte> bytes) {
+std::optional<std::span<const std::byte>> parse_frame(std::span<const std::byte> bytes,
+                                                      ChecksumFunction compute_payload_checksum) {
   wire::ByteReader reader{bytes};
   const auto payload_size = reader.read_integer<std::uint32_t>();
   const auto payload_checksum = reader.read_integer<std::uint32_t>();
@@ -126,7 +126,7 @@ std::optional<std::span<const std::byte>> parse_frame(std::span<const std::byte>
   }
   const auto header = bytes.first(kFrameHeaderSize - sizeof(header_checksum));
   if (header_checksum != static_cast<std::uint16_t>(compute_checksum(header)) ||
-      payload_checksum != compute_checksum(payload)) {
+      payload_checksum != compute_payload_checksum(payload)) {
     return std::nullopt;
   }
   return payload;

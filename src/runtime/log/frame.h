@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "base/checksum.h"
 #include "mpdgram/result.h"
 #include "runtime/log/role.h"
 
@@ -70,8 +71,11 @@ struct SegmentTail {
 /// `payload` must not be empty.
 void append_frame(std::vector<std::byte>& output, std::span<const std::byte> payload);
 
+using ChecksumFunction = std::uint32_t (*)(std::span<const std::byte>);
+
 /// Returns the payload of the frame at the start of `bytes`, if it is complete and intact.
+/// `compute_payload_checksum` may be a faster CRC-32 than the library has.
 [[nodiscard]] std::optional<std::span<const std::byte>> parse_frame(
-    std::span<const std::byte> bytes);
+    std::span<const std::byte> bytes, ChecksumFunction compute_payload_checksum = compute_checksum);
 
 }  // namespace mpdgram::log

@@ -1,5 +1,7 @@
 #include "runtime/timeline/segment_filter.h"
 
+#include <zlib.h>
+
 #include <algorithm>
 #include <cstring>
 #include <mutex>
@@ -22,6 +24,10 @@ struct SegmentPrefix {
   PublicKey robot_key;
 };
 
+std::uint32_t compute_zlib_checksum(Bytes bytes) {
+  return ::crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
+}
+
 bool contains_bytes(Bytes segment, Bytes pattern) {
   return ::memmem(segment.data(), segment.size(), pattern.data(), pattern.size()) != nullptr;
 }
@@ -30,7 +36,7 @@ bool contains_bytes(Bytes segment, Bytes pattern) {
 /// `is_last` returns true.
 std::size_t skip_frames(const log::SegmentFile& file, Bytes segment, auto is_last) {
   std::size_t offset = std::min(file.header->get_size(), segment.size());
-  while (const auto payload = log::parse_frame(segment.subspan(offset))) {
+  while (const auto payload = log::parse_frame(segment.subspan(offset), compute_zlib_checksum)) {
     offset += log::kFrameHeaderSize + payload->size();
     if (is_last(*payload)) {
       break;

@@ -112,13 +112,16 @@ void Relay::handle_tick(TimePoint now) {
         [now](RobotDirectory& directory) { directory.remove_expired_requests(now); });
   }
   // A sweep ends before the next one starts, so that frequent changes cannot starve any robot.
-  if (reader_cursor_ == 0 &&
+  if (unannounced_robots_.empty() &&
       std::exchange(reader_version_, host_.get_reader_version()) != host_.get_reader_version()) {
-    reader_cursor_ = connections_.size();
+    for (const auto& [robot, connection] : connections_) {
+      unannounced_robots_.push_back(robot);
+    }
+    std::ranges::sort(unannounced_robots_);
   }
-  for (std::size_t count = 0; reader_cursor_ > 0 && count < kMaxAnnouncementsPerTick;) {
-    if (connections_[--reader_cursor_].epoch != 0) {
-      announce_readers(static_cast<PeerId>(reader_cursor_));
+  for (std::size_t count = 0; !unannounced_robots_.empty() && count < kMaxAnnouncementsPerTick; unannounced_robots_.pop_back()) {
+    if (connections_[unannounced_robots_.back()].epoch != 0) {
+      announce_readers(unannounced_robots_.back());
       ++count;
     }
   }
@@ -224,9 +227,7 @@ void Relay::announce_readers(PeerId robot) {
 }
 
 RobotConnection& Relay::get_connection(PeerId robot) {
-  const auto index = static_cast<std::size_t>(robot);
-  connections_.resize(std::max(connections_.size(), index + 1));
-  return connections_[index];
+  return connections_[robot];
 }
 
 OperatorLeg& Relay::get_operator_leg(PeerId peer) {

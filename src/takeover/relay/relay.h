@@ -1,7 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <map>
+#include <vector>
+
+#include <absl/container/node_hash_map.h>
 
 #include "takeover/relay/operator_leg.h"
 #include "takeover/relay/robot_leg.h"
@@ -57,11 +59,11 @@ class Relay {
   WorkerBus& bus_;
   Host& host_;
   Forwarder forwarder_{gateway_, bus_, host_};
-  std::deque<RobotConnection> connections_;  ///< By PeerId. The legs refer to them.
   TimePoint directory_sweep_time_ = TimePoint::min();
+  absl::node_hash_map<PeerId, RobotConnection> connections_;  ///< The legs refer to them.
   std::uint64_t reader_version_ = 0;
-  /// The robots before this index may not know of the latest change of the readers.
-  std::size_t reader_cursor_ = 0;
+  /// These may not know of the latest change of the readers. Sorted.
+  std::vector<PeerId> unannounced_robots_;
   std::map<PeerId, OperatorLeg> operator_legs_;
   std::map<PeerId, RobotLeg> robot_legs_;
 };
