@@ -41,3 +41,24 @@ The meter's table of 8 names also bounds the `path` label, over a gateway's whol
 
 `tests/e2e/test_alerts.py` divides every duration of the rules, and the scrape interval, by 20. The daemons' own timeouts do not
 scale, so a restart is 20 times as long for the rules as in production.
+
+## Zones and their capacity
+
+A warning needs each gateway's load and capacity in one unit, and gateways share nothing.
+
+| Measure | Result |
+| --- | --- |
+| Robots per gateway | Not built: a driven robot sends 15 times as much as another |
+| The load controller's utilization and CPU share | Not built. It is sampled by the socket reads, which a quiet worker omits |
+| The workers' CPU time over their cores, and connections over `max_connections` | Chosen. It needs nothing from the core |
+
+A worker batches more under load, so its CPU time grows more slowly than its traffic, and the estimate errs towards a warning. It omits the softirq, and other processes on the same cores.
+The threshold is 90%, because a review saw survivors with just enough capacity fall to 12 to 19% on time during the failover.
+
+Prometheus sums the real figures by region and zone. A gateway's status knows only its own load, so it scales that by the weights in its list.
+Both assume that robots stay in their region while it has another gateway. For the same reason, `GatewayUnreachable` now compares an empty gateway only with its own region:
+robots prefer near gateways, so a far region is empty in normal operation.
+
+A gateway that is down has no labels, so the recording rule `instance:mpdgram_zone` repeats its own previous result. `last_over_time` would have ended `ZoneDown` after its window.
+
+The rules for release 0.3.0 are gone, because 0.5.0 upgrades from 0.4.0.

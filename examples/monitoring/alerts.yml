@@ -8,34 +8,34 @@ groups:
       - record: robot:mpdgram_health
         expr: max by (robot) (mpdgram_robot_health)
 
-      # The gateways of release 0.3.0, which lack some metrics, during an upgrade.
-      - record: instance:mpdgram_legacy
-        expr: group by (instance) (mpdgram_info{wire_version=""})
-      - record: robot_instance:mpdgram_legacy_health
-        expr: mpdgram_robot_health and on (instance) instance:mpdgram_legacy
+      # Each gateway's labels in the gateway list, also while it is down.
+      - record: instance:mpdgram_zone
+        expr: >
+          group by (instance, region, zone) (mpdgram_zone_info)
+          or on (instance) (instance:mpdgram_zone and on (instance) up{job="mpdgram"} == 0)
+          or on (instance) group by (instance) (up{job="mpdgram"})
+      - record: instance:mpdgram_info
+        expr: >
+          group by (instance, wire_version) (topk by (instance) (1, mpdgram_info))
+          * on (instance) group_left (region, zone) instance:mpdgram_zone
 
       # 1 for each robot that some gateway hears. It can use only gateways of its `wire_version`.
       - record: robot_instance:mpdgram_online
         expr: >
-          group by (robot, instance)
-          (mpdgram_robot_online or robot_instance:mpdgram_legacy_health > 0)
-          * on (instance) group_left (wire_version) topk by (instance) (1, mpdgram_info)
+          group by (robot, instance) (mpdgram_robot_online)
+          * on (instance) group_left (wire_version, region, zone) instance:mpdgram_info
       - record: robot:mpdgram_online
         expr: group by (robot) (robot_instance:mpdgram_online)
 
-      # In Unix time: when a gateway heard each robot, and when a robot closed its connection or was revoked. In
-      # release 0.3.0, a close removes the robot's health without setting it to 0 first.
+      # In Unix time: when a gateway heard each robot, and when a robot closed its connection or was
+      # revoked.
       - record: robot_instance:mpdgram_online_time
-        expr: >
-          max by (robot, instance)
-          (timestamp(mpdgram_robot_online) or timestamp(robot_instance:mpdgram_legacy_health > 0))
+        expr: max by (robot, instance) (timestamp(mpdgram_robot_online))
       - record: robot:mpdgram_close_time
         expr: >
           max by (robot)
           (timestamp(mpdgram_robot_close_age_seconds) - mpdgram_robot_close_age_seconds
-           or timestamp(mpdgram_robot_revoked)
-           or timestamp(last_over_time(robot_instance:mpdgram_legacy_health[45s]) > 0)
-           and on (instance) instance:mpdgram_legacy unless on (robot) robot:mpdgram_health)
+           or timestamp(mpdgram_robot_revoked))
 
       # When each robot was last heard that has disappeared in the past hour without closing its
       # connection. The margin of two seconds covers the age of a scrape's samples.
@@ -112,24 +112,62 @@ groups:
           summary: The path {{ $labels.path }} is faulty on {{ $value }} robots.
 
       - alert: MpdgramGatewayDown
-        expr: up{job="mpdgram"} == 0
+        expr: (up{job="mpdgram"} == 0) * on (instance) group_left (region, zone) instance:mpdgram_zone
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: The gateway does not answer scrapes.
 
-      # The balance gives an empty gateway some of another one's robots of weight 1 in half a
-      # minute. Whatever their weights, the robots also query the gateways' lists in turn, which
-      # counts if the answers arrive. Each robot reaches 30 gateways in 10 minutes, so more
-      # gateways need as many robots.
+      - alert: MpdgramZoneDown
+        expr: >
+          count by (region, zone) (instance:mpdgram_zone{zone!=""})
+          unless count by (region, zone) (instance:mpdgram_zone and on (instance) up{job="mpdgram"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: None of the {{ $value }} gateways of zone {{ $labels.zone }} answers scrapes.
+
+      - record: zone:mpdgram_load
+        expr: >
+          sum by (region, zone, resource)
+          (mpdgram_load * on (instance) group_left (region, zone) instance:mpdgram_zone)
+      - record: zone:mpdgram_capacity
+        expr: >
+          sum by (region, zone, resource)
+          (mpdgram_capacity * on (instance) group_left (region, zone) instance:mpdgram_zone)
+
+      # The share of their capacity that the other gateways would need if the zone were lost: those
+      # of its region, or if that has no others, those of the whole fleet.
+      - record: zone:mpdgram_load_after_loss:ratio
+        expr: >
+          sum by (region, resource) (zone:mpdgram_load) / ignoring (zone) group_right ()
+          (sum by (region, resource) (zone:mpdgram_capacity)
+           - ignoring (zone) group_right () zone:mpdgram_capacity{zone!=""} > 0)
+          or sum by (resource) (zone:mpdgram_load) / on (resource) group_right ()
+          (sum by (resource) (zone:mpdgram_capacity)
+           - on (resource) group_right () zone:mpdgram_capacity{zone!=""} > 0)
+
+      # Nearer to their capacity, the survivors' own robots suffer during the failover.
+      - alert: MpdgramZoneCapacityLow
+        expr: zone:mpdgram_load_after_loss:ratio > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Without zone {{ $labels.zone }}, the other gateways would need
+            {{ $value | humanizePercentage }} of their {{ $labels.resource }}.
+
+      # The balance gives an empty gateway some of its region's robots of weight 1 in half a minute.
+      # Whatever their weights, the robots also query the gateways' lists in turn, which counts if
+      # the answers arrive. Each robot reaches 30 gateways in 10 minutes, so more gateways need as
+      # many robots.
       - alert: MpdgramGatewayUnreachable
         expr: >
-          up{job="mpdgram"} == 1
+          (up{job="mpdgram"} == 1) * on (instance) group_left (region, zone) instance:mpdgram_zone
           unless on (instance) robot_instance:mpdgram_online
           unless on (instance) rate(mpdgram_robot_uplink_bytes_total[1m]) > 0
           unless on (instance) ALERTS{alertname="MpdgramGatewayCannotDeliver"}
           and on (instance)
-          (mpdgram_info and on (wire_version) count by (instance, wire_version)
+          (instance:mpdgram_info and on (wire_version, region) count by (instance, wire_version, region)
              (robot_instance:mpdgram_online
               unless on (robot) (mpdgram_robot_weight or mpdgram_robot_driven)) >= 2
            or mpdgram_info and on (wire_version) count by (wire_version)
@@ -157,8 +195,7 @@ groups:
       - alert: MpdgramGatewayCannotDeliver
         expr: >
           mpdgram_service_working == 0
-          and on (service) (mpdgram_service_used or mpdgram_service_expected
-                            or mpdgram_service_working and on (instance) instance:mpdgram_legacy)
+          and on (service) (mpdgram_service_used or mpdgram_service_expected)
           and on (service)
           (mpdgram_service_working == 1 or avg_over_time(mpdgram_service_working[1h]) > 0.5
            or service:mpdgram_alerted)
@@ -172,12 +209,10 @@ groups:
         expr: >
           rate(mpdgram_datagrams_missed_total[1m]) + sum without (reason)
           (rate(mpdgram_uplink_refused_total{reason="paths_too_slow"}[1m]))
-          or rate(mpdgram_datagrams_missed_total[1m])
       - record: instance:mpdgram_uplink_missed:ratio
         expr: >
           instance:mpdgram_uplink_missed:rate
-          / (instance:mpdgram_uplink_missed:rate + (rate(mpdgram_datagrams_arrived_total[1m])
-             or rate(mpdgram_datagrams_delivered_total[1m])))
+          / (instance:mpdgram_uplink_missed:rate + rate(mpdgram_datagrams_arrived_total[1m]))
       - alert: MpdgramUplinkMisses
         expr: instance:mpdgram_uplink_missed:ratio > 0.01
         for: 2m
@@ -243,6 +278,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The disk is full or slow, so outcomes are unknown.
+
+      - alert: MpdgramStateNotSaved
+        expr: mpdgram_state_failing == 1 unless mpdgram_log_failing == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A file other than the log cannot be written. The status names it.
 
       - alert: MpdgramReloadFailed
         expr: mpdgram_reload_failed == 1

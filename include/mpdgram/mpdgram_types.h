@@ -497,4 +497,5 @@ typedef struct mpdgram_statistics {
   uint64_t gateway_list_version;
   uint64_t throttled_connections;
   uint64_t clock_steps;
+  const char* state_error;
 } mpdgram_statistics;

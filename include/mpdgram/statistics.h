@@ -120,6 +120,9 @@ struct Statistics {
   std::vector<PathStatistics> unconnected_paths;
   /// Of the list that a gateway publishes, or that a robot has learned. 0: there is none.
   std::uint64_t gateway_list_version = 0;
+  /// Why a file other than the log cannot be written, such as that of the epochs or the capture.
+  /// Empty once the write succeeds. It affects no outcome.
+  std::string state_error;
 };
 
 [[nodiscard]] std::string_view to_string(PathStatus status);

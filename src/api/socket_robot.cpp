@@ -52,11 +52,11 @@ class RobotDriver final : public driver::SocketDriver {
 
   void complete_statistics(Statistics& statistics) const override {
     driver::SocketDriver::complete_statistics(statistics);
-    if (statistics.log_error.empty() && epoch_store_.get_error()) {
-      statistics.log_error = epoch_store_.get_error()->message;
+    if (statistics.state_error.empty() && epoch_store_.get_error()) {
+      statistics.state_error = epoch_store_.get_error()->message;
     }
-    if (statistics.log_error.empty()) {
-      statistics.log_error = gateway_store_->get_error();
+    if (statistics.state_error.empty()) {
+      statistics.state_error = gateway_store_->get_error();
     }
   }
 

@@ -54,7 +54,7 @@ void visit_path_statistics(auto visit, auto&... structs) {
 }
 
 void visit_endpoint_statistics(auto visit, auto&... structs) {
-  static_assert(count_members<Statistics>() == 13);
+  static_assert(count_members<Statistics>() == 14);
   MPDGRAM_ROW(connections_established, counter, "Completed handshakes.");
   MPDGRAM_ROW(socket_receive_drops, counter, "Packets dropped at a full receive buffer.");
   MPDGRAM_ROW(socket_send_errors, counter, "Packets that the kernel refused to send.");

@@ -43,6 +43,54 @@ TEST_F(StatusTest, ListsWorstRobotsFirst) {
                                                   "b-left +closed .*closed_by_peer"));
 }
 
+/// Gateway N of the list has the attributes `attributes[N]`. The layout is that of gateway 0.
+ZoneLayout make_layout(const std::vector<std::vector<std::string>>& attributes) {
+  membership::GatewayList list;
+  for (const auto& entry_attributes : attributes) {
+    list.entries.push_back(
+        {{PublicKey{{static_cast<std::byte>(list.entries.size())}}}, entry_attributes});
+  }
+  return make_zone_layout(list, std::array{PublicKey{}});
+}
+
+TEST(ZoneLayoutTest, CriticalZoneIsTheHeaviestWhoseRobotsWouldCome) {
+  const ZoneLayout layout = make_layout({{"region=east", "zone=a"},
+                                         {"region=east", "zone=b"},
+                                         {"region=east", "zone=c", "weight=2"},
+                                         {"region=west", "zone=a", "weight=50"},
+                                         {"region=west", "zone=b"}});
+  EXPECT_EQ(format_zone_name(layout.critical_zone.value()), "east/c");
+  EXPECT_EQ(layout.failover_factor, 2);
+  EXPECT_EQ(make_layout({{"region=east", "zone=a"}, {"region=west", "zone=a", "weight=3"}})
+                .failover_factor,
+            4);
+  EXPECT_FALSE(make_layout({{"zone=a"}, {"zone=a"}, {}}).critical_zone);
+}
+
+TEST_F(StatusTest, WarnsIfLossOfZoneWouldSaturateGateway) {
+  const GatewayDescription gateway{.layout = make_layout({{"zone=a"}, {"zone=b"}, {"zone=c"}}),
+                                   .capacity = {1, 100}};
+  const auto format_report = [&](Duration cpu_time) {
+    latest.cpu_time = cpu_time;
+    const SnapshotWindow window{std::make_shared<Snapshot>(baseline),
+                                std::make_shared<Snapshot>(latest)};
+    return format_status(
+               format_status_json(build_status_report(latest.time, {}, {&window, 1}, {}, gateway)),
+               {})
+        .value();
+  };
+  add_robot("r1");
+  add_robot("r2");
+  EXPECT_THAT(format_report(2500ms), testing::Not(testing::HasSubstr("PROBLEM")));
+  EXPECT_THAT(
+      format_report(4s),
+      testing::AllOf(
+          testing::HasSubstr(
+              "PROBLEM: capacity: if zone b is lost, this gateway needs about 120% of its cpu\n"),
+          testing::HasSubstr(
+              "load: cpu 80%, connections 2%; without another zone: cpu 120%, connections 3%\n")));
+}
+
 TEST_F(StatusTest, IgnoresMissesBeforeBaseline) {
   add_robot("r1").connection.datagrams.missed = 100;
   baseline.peers = latest.peers;

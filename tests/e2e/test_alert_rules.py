@@ -27,11 +27,14 @@ class RuleTest:
                          {"job": "mpdgram", "instance": instance, **labels}.items())
         self.series.append((f"{name}{{{pairs}}}", changes, increase))
 
-    def add_gateway(self, instance: str, end: float = math.inf, wire_version: str = "4") -> None:
-        """Release 0.3.0 has an empty `wire_version`."""
+    def add_gateway(self, instance: str, end: float = math.inf, wire_version: str = "4",
+                    cpu_load: float = 0, **placement: str) -> None:
+        """The gateway has 4 cores. `placement` may have a region and a zone."""
         self.add_series("up", {0: 1, end: 0}, instance=instance)
-        labels = {"wire_version": wire_version} if wire_version else {}
-        self.add_series("mpdgram_info", {0: 1, end: None}, 0, instance, **labels)
+        for name, value, labels in [
+                ("info", 1, {"wire_version": wire_version}), ("zone_info", 1, placement),
+                ("load", cpu_load, {"resource": "cpu"}), ("capacity", 4, {"resource": "cpu"})]:
+            self.add_series(f"mpdgram_{name}", {0: value, end: None}, 0, instance, **labels)
 
     def add_connection(self, index: int, instance: str = "g0", start: float = 0,
                        end: float = math.inf, health: int = 2) -> None:
@@ -51,10 +54,14 @@ class RuleTest:
 
     def check_alerts(self, time: int, *expected_names: str) -> None:
         """Fails unless exactly the alerts `expected_names` are firing at `time`."""
-        expression_test = {
-            "expr": 'group by (alertname) (ALERTS{alertstate="firing"})', "eval_time": f"{time}m",
-            "exp_samples": [{"labels": f'{{alertname="Mpdgram{name}"}}', "value": 1}
-                            for name in expected_names]}
+        self.check_query(time, 'group by (alertname) (ALERTS{alertstate="firing"})',
+                         {f'alertname="Mpdgram{name}"': 1 for name in expected_names})
+
+    def check_query(self, time: int, query: str, expected_values: dict[str, float]) -> None:
+        """`expected_values` has the value of each series by its labels."""
+        expression_test = {"expr": query, "eval_time": f"{time}m", "exp_samples": [
+            {"labels": f"{{{labels}}}", "value": value}
+            for labels, value in expected_values.items()]}
         input_series = [{"series": name, "values": format_values(changes, increase, time)}
                         for name, changes, increase in self.series]
         path = self.directory / "test.yml"
@@ -131,36 +138,76 @@ def test_few_robots_need_not_query_each_of_many_gateways(online_rules: RuleTest)
     online_rules.check_alerts(14)
 
 
-@pytest.mark.parametrize("wire_version", ["", "5"])
-def test_empty_gateway_of_another_wire_version_is_no_fault(
-        online_rules: RuleTest, wire_version: str) -> None:
-    online_rules.add_gateway("g1", wire_version=wire_version)
+def test_empty_gateway_of_another_wire_version_is_no_fault(online_rules: RuleTest) -> None:
+    online_rules.add_gateway("g1", wire_version="5")
     online_rules.add_series("mpdgram_list_queries_total", {0: 0}, instance="g1")
     online_rules.check_alerts(20)
 
 
-@pytest.mark.parametrize("health_changes, expected_alerts", [
-    ({}, []), ({5: None}, []), ({5: 0, 6: None}, ["RobotsLost"])])
-def test_robots_of_previous_release_are_online_until_they_close_or_are_lost(
-        rules: RuleTest, health_changes: dict[float, float | None],
-        expected_alerts: list[str]) -> None:
-    rules.add_gateway("g0", wire_version="")
-    rules.add_gateway("g1")
-    rules.add_series("mpdgram_robot_health", {0: 2}, robot="r3")
-    for index in range(3):
-        rules.add_series("mpdgram_robot_health", {0: 2, **health_changes}, robot=f"r{index}")
-    rules.check_alerts(10, *expected_alerts)
+def test_empty_gateway_of_another_region_is_a_fault_only_without_list_queries(
+        online_rules: RuleTest) -> None:
+    online_rules.add_gateway("g1", region="far", zone="a")
+    online_rules.add_series("mpdgram_list_queries_total", {0: 0, 9: 6}, instance="g1")
+    online_rules.check_alerts(18)
+    online_rules.check_query(23, "group by (alertname, region, zone) (ALERTS)",
+                             {'alertname="MpdgramGatewayUnreachable", region="far", zone="a"': 1})
 
 
-def test_faults_of_previous_release_fire_alerts(rules: RuleTest) -> None:
-    rules.add_gateway("g0", wire_version="")
-    for index in range(3):
-        rules.add_series("mpdgram_robot_health", {0: 1}, robot=f"r{index}")
-        rules.add_path(index, "lte", {0: 0})
-    for name in ("missed", "delivered"):
-        rules.add_series(f"mpdgram_datagrams_{name}_total", {0: 0}, 50)
-    rules.add_service("g0", {0: 1, 5: 0})
-    rules.check_alerts(7, "CarrierOutage", "GatewayCannotDeliver", "UplinkMisses")
+def add_zones(rules: RuleTest, *gateways: tuple[str, str, float, float]) -> None:
+    """Adds a gateway with one robot for each region, zone, load in cores, and end."""
+    for index, (region, zone, cpu_load, end) in enumerate(gateways):
+        rules.add_gateway(f"g{index}", end, cpu_load=cpu_load, region=region, zone=zone)
+        rules.add_connection(index, f"g{index}", end=end)
+
+
+@pytest.mark.parametrize("second_end, expected_alerts", [
+    (math.inf, ["GatewayDown"]), (5, ["GatewayDown", "ZoneDown"])])
+def test_zone_is_down_once_none_of_its_gateways_answers(
+        rules: RuleTest, second_end: float, expected_alerts: list[str]) -> None:
+    add_zones(rules, ("east", "a", 0, 1), ("east", "a", 0, second_end), ("west", "a", 0, math.inf))
+    rules.check_alerts(90, *expected_alerts)
+    rules.check_query(90, "group by (region, zone) (ALERTS)", {'region="east", zone="a"': 1})
+
+
+@pytest.mark.parametrize("cpu_load, expected_alerts", [(2.3, []), (2.5, ["ZoneCapacityLow"])])
+def test_capacity_is_low_if_survivors_of_the_region_would_be_nearly_saturated(
+        rules: RuleTest, cpu_load: float, expected_alerts: list[str]) -> None:
+    add_zones(rules, *[("east", zone, cpu_load, math.inf) for zone in "abc"],
+              *[("west", zone, 0, math.inf) for zone in "abc"])
+    rules.check_alerts(4)
+    rules.check_alerts(6, *expected_alerts)
+
+
+def test_load_after_loss_follows_the_sizes_of_zones_and_regions(rules: RuleTest) -> None:
+    add_zones(rules, *[(region, zone, 1, math.inf) for region, zone in
+                       [("east", "a"), ("east", "a"), ("east", "b"), ("west", "a"), ("", "")]])
+    rules.check_query(1, "max by (region, zone) (zone:mpdgram_load_after_loss:ratio)", {
+        'region="east", zone="a"': 3 / 4, 'region="east", zone="b"': 3 / 8,
+        'region="west", zone="a"': 5 / 16})
+
+
+@pytest.mark.parametrize("zone", ["", "only"])
+def test_fleet_with_one_zone_has_no_capacity_alert(rules: RuleTest, zone: str) -> None:
+    add_zones(rules, ("", zone, 3.9, math.inf), ("", zone, 3.9, math.inf))
+    rules.check_alerts(10)
+
+
+def test_gateway_without_zone_metrics_has_its_alerts(rules: RuleTest) -> None:
+    """Release 0.4.0 has none."""
+    rules.add_series("up", {0: 1, 5: 0})
+    rules.add_series("mpdgram_info", {0: 1, 5: None}, wire_version="4")
+    rules.add_connection(0, end=5)
+    rules.check_alerts(4)
+    rules.check_alerts(8, "GatewayDown")
+
+
+@pytest.mark.parametrize("is_log_failing, expected_alert",
+                         [(0, "StateNotSaved"), (1, "DiskFailing")])
+def test_unsaved_state_is_no_failure_of_the_log(
+        online_rules: RuleTest, is_log_failing: int, expected_alert: str) -> None:
+    online_rules.add_series("mpdgram_state_failing", {0: 1})
+    online_rules.add_series("mpdgram_log_failing", {0: is_log_failing})
+    online_rules.check_alerts(3, expected_alert)
 
 
 def test_robots_of_crashed_gateway_are_lost(online_rules: RuleTest) -> None:

@@ -20,6 +20,8 @@ from monitoring import Prometheus
 SPEEDUP = 20
 ROBOT_NAMES = [f"r{index}" for index in range(6)]
 LOST_ROBOTS_PANEL = "Lost robots and their last gateway"
+ZONE_LOSS_PANEL = "Load of the others if a zone is lost"
+SEPARATELY_TESTED_ALERTS = {"MpdgramZoneCapacityLow", "MpdgramZoneDown", "MpdgramStateNotSaved"}
 # SIGSTOP to a carrier's emulator is a total outage, and SIGUSR1 starts its events.
 CARRIERS = {
     "lte-a": """
@@ -179,7 +181,8 @@ def check_answers_in_carrier_outage(site, panels):
     def list_values(title, *labels):
         return sorted(tuple(series[label] for label in labels) for series in panels[title])
 
-    assert [title for title, series in panels.items() if not series] == [LOST_ROBOTS_PANEL]
+    assert [title for title, series in panels.items() if not series] == [
+        LOST_ROBOTS_PANEL, ZONE_LOSS_PANEL]
     assert list_values("Where is each robot?", "robot", "instance") == sorted(
         (peer["name"], instance) for gateway, instance in zip(site.gateways, site.instances)
         for peer in gateway.get_status()["peers"]
@@ -280,4 +283,38 @@ def test_each_alert_fires_for_its_fault_and_none_in_a_rolling_restart(site, moni
         other_gateway.command[other_gateway.command.index(other_gateway.address)] = (
             fleet.allocate_address())
         other_gateway.start()
-    assert site.tested_alerts == site.prometheus.list_alert_names()
+    assert site.tested_alerts | SEPARATELY_TESTED_ALERTS == site.prometheus.list_alert_names()
+
+
+def test_status_and_alerts_show_zones_and_unsaved_epochs(fleet, monitoring_directory):
+    keys = [fleet.authorize_robot(name) for name in ROBOT_NAMES[:2]]
+    instances = [fleet.allocate_address(socket.SOCK_STREAM) for _ in "ab"]
+    list_path = fleet.directory / "gateways.txt"
+    fleet.create_authority()
+    fleet.write_gateway_list(list_path, f"version 1\n{fleet.create_key('unused').public_key}@a:1\n")
+    gateways = []
+    for zone, instance in zip("ab", instances):
+        (fleet.directory / f"{zone}.state" / "robot-epochs").mkdir(parents=True)
+        gateways.append(fleet.start_gateway("--workers=1", "--max-connections=2",
+                                            f"--metrics={instance}", f"--gateways={list_path}",
+                                            name=zone))
+    prometheus = Prometheus(fleet, monitoring_directory / "alerts.yml", instances, SPEEDUP)
+    fleet.write_gateway_list(list_path, "version 2\n" + "".join(
+        f"{gateway.key.public_key}@{gateway.address} region=east zone={zone}\n"
+        for zone, gateway in zip("ab", gateways)))
+    for key in keys:
+        fleet.start_robot(key, gateways[:1])
+
+    def wait_for_alert(name, matchers):
+        query = f'ALERTS{{alertname="Mpdgram{name}", alertstate="firing", {matchers}}}'
+        wait_until(lambda: prometheus.run_query(query), query)
+
+    for text in ["gateways by zone: east/a (1, with this one), east/b (1)\n",
+                 "PROBLEM: capacity: if zone east/b is lost, this gateway needs about",
+                 "PROBLEM: disk: cannot write a file other than the log: cannot replace"]:
+        wait_until(lambda: text in gateways[0].run_status(), text)
+    assert "outcomes are unknown" not in gateways[0].run_status()
+    wait_for_alert("ZoneCapacityLow", 'region="east", zone="b", resource="connections"')
+    wait_for_alert("StateNotSaved", f'instance="{instances[0]}"')
+    gateways[1].stop(signal.SIGKILL)
+    wait_for_alert("ZoneDown", 'region="east", zone="b"')

@@ -228,6 +228,7 @@ const mpdgram_statistics* convert_statistics(Arena& arena, const Statistics& sta
       .connection_count = statistics.connections.size(),
       .unconnected_paths = convert_paths(arena, statistics.unconnected_paths),
       .unconnected_path_count = statistics.unconnected_paths.size(),
+      .state_error = store_string(arena, statistics.state_error),
   };
   visit_endpoint_statistics(copy_statistic, output, statistics);
   return store_struct(arena, output);

@@ -14,10 +14,12 @@
 #include "daemon/services/gateway_service.h"
 #include "daemon/services/services.h"
 #include "daemon/services/supervisor.h"
+#include "runtime/io/parallel.h"
 
 namespace mpdgram::daemon {
 namespace {
 
+constexpr int kMinMappedBlockSize = 2 << 20;
 /// For everything but the channels' sockets.
 constexpr std::size_t kReservedDescriptorCount = 32;
 /// 19 while idle, 1 for a log segment, 1 for a client, and 4 while another client attaches.
@@ -42,6 +44,14 @@ Result<std::size_t> reserve_descriptors(const GatewayServiceConfig& config,
   return limit.rlim_cur - required_count + config.worker_count;
 }
 
+ResourceAmounts compute_capacity(const GatewayServiceConfig& config) {
+  const auto core_count =
+      static_cast<double>(std::min(config.worker_count, count_usable_processors()));
+  return {std::min(core_count, io::read_cpu_quota()),
+          static_cast<double>(config.worker_count) *
+              static_cast<double>(config.endpoint.max_connections)};
+}
+
 class GatewayDaemon {
  public:
   GatewayDaemon(const GatewayServiceConfig& config, gateway::SharedPeerDirectory directory,
@@ -52,7 +62,11 @@ class GatewayDaemon {
                   [this](const auto& peers) { return divide_descriptors(peers); }),
         list_reloader_(config.gateways_path, membership::get_fleet_identity(config.endpoint),
                        config.gateway_list),
-        supervisor_(std::move(supervisor)) {}
+        supervisor_(std::move(supervisor)) {
+    if (config.gateway_list) {
+      update_layout(*config.gateway_list);
+    }
+  }
 
   Result<void> run_workers(std::vector<std::unique_ptr<api::InternalGateway>> gateways) {
     const GatewayServiceConfig& config = context_.config;
@@ -71,7 +85,7 @@ class GatewayDaemon {
     SupervisorOptions options = make_supervisor_options(DaemonRole::gateway, config);
     options.identity.listen_address = listen_address;
     options.maintain_files = [this](bool is_requested) { return maintain_files(is_requested); };
-    options.get_enrolled_peers = [this] { return peers_; };
+    options.describe_gateway = [this] { return GatewayDescription{peers_, layout_, capacity_}; };
     options.close_history = context_.closes;
     return supervisor_.run_workers(options);
   }
@@ -83,6 +97,14 @@ class GatewayDaemon {
         context_.clients->set_descriptor_budget(spare_count);
       }
     });
+  }
+
+  void update_layout(const membership::SignedList& list) {
+    const GatewayConfig& endpoint = context_.config.endpoint;
+    std::vector<PublicKey> keys{derive_public_key(endpoint.private_key)};
+    std::ranges::transform(endpoint.previous_private_keys, std::back_inserter(keys),
+                           derive_public_key);
+    layout_ = make_zone_layout(list.content, keys);
   }
 
   Result<void> open_client_listener() {
@@ -123,9 +145,9 @@ class GatewayDaemon {
           return rest.empty();
         });
       }
-      ::malloc_trim(0);  // Parsing 100,000 keys leaves 30 MiB of free heap.
     }
     if (const auto list = list_reloader_.poll_list(is_reload_requested)) {
+      update_layout(*list);
       for (std::size_t index = 0; index < services_.size(); ++index) {
         supervisor_.get_worker(index).post_task(
             [service = services_[index], list] { service->set_gateway_list(*list); });
@@ -138,6 +160,8 @@ class GatewayDaemon {
 
   GatewayContext context_;
   gateway::SharedPeerDirectory peers_;  ///< As posted to the workers.
+  ZoneLayout layout_;
+  ResourceAmounts capacity_ = compute_capacity(context_.config);
   PeerReloader reloader_;
   GatewayListReloader list_reloader_;
   Supervisor supervisor_;
@@ -147,6 +171,9 @@ class GatewayDaemon {
 }  // namespace
 
 Result<void> run_gateway(const GatewayServiceConfig& config) {
+  // By default, glibc raises this threshold to the largest freed block. The heap of each thread then
+  // keeps the temporary tables of a reload or a scrape: over 100 MiB with 100,000 keys.
+  ::mallopt(M_MMAP_THRESHOLD, kMinMappedBlockSize);
   return Supervisor::open(DaemonRole::gateway, config.worker_count)
       .and_then([&](Supervisor supervisor) {
         auto peers = gateway::PeerDirectory{}.replace_peers(config.endpoint.robots);

@@ -25,18 +25,18 @@ constexpr Duration kMaxMetricsAge = std::chrono::milliseconds{500};
 class Reporter {
  public:
   Reporter(const DaemonIdentity& identity, std::span<const std::unique_ptr<Worker>> workers,
-           gateway::SharedPeerDirectory enrolled_peers)
-      : identity_(identity), snapshots_(workers), enrolled_peers_(std::move(enrolled_peers)) {}
+           std::optional<GatewayDescription> gateway)
+      : identity_(identity), snapshots_(workers), gateway_(std::move(gateway)) {}
 
-  void set_file_state(FileErrors errors, gateway::SharedPeerDirectory enrolled_peers) {
+  void set_file_state(FileErrors errors, std::optional<GatewayDescription> gateway) {
     const std::scoped_lock lock{mutex_};
     file_errors_ = std::move(errors);
-    enrolled_peers_ = std::move(enrolled_peers);
+    gateway_ = std::move(gateway);
   }
 
   [[nodiscard]] gateway::SharedPeerDirectory get_enrolled_peers() {
     const std::scoped_lock lock{mutex_};
-    return enrolled_peers_;
+    return gateway_->enrolled_peers;
   }
 
   void collect_snapshots() { snapshots_.collect_windows(Duration::zero()); }
@@ -46,9 +46,8 @@ class Reporter {
     const std::vector<SnapshotWindow> windows = snapshots_.collect_windows(max_age);
     const std::scoped_lock lock{mutex_};
     const TimePoint now = io::read_host_time();
-    StatusReport report = build_status_report(now, identity_, windows, file_errors_);
+    StatusReport report = build_status_report(now, identity_, windows, file_errors_, gateway_);
     report.uptime = now - start_time_;
-    report.enrolled_peers = enrolled_peers_;
     return report;
   }
 
@@ -58,7 +57,7 @@ class Reporter {
   TimePoint start_time_ = io::read_host_time();
   std::mutex mutex_;
   FileErrors file_errors_;
-  gateway::SharedPeerDirectory enrolled_peers_;
+  std::optional<GatewayDescription> gateway_;
 };
 
 std::string collect_metrics(Reporter& reporter,
@@ -118,7 +117,7 @@ Supervisor::~Supervisor() {
 
 Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
   const auto reporter =
-      std::make_shared<Reporter>(options.identity, workers_, options.get_enrolled_peers());
+      std::make_shared<Reporter>(options.identity, workers_, options.describe_gateway());
   auto metrics_server =
       options.metrics_address
           ? open_metrics_server(*options.metrics_address, make_metrics_pages(reporter, options))
@@ -162,7 +161,7 @@ Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
     const TimePoint now = io::read_host_time();
     if (options.maintain_files && (requests.has_reload || now >= maintenance_time)) {
       FileErrors errors = options.maintain_files(requests.has_reload);
-      reporter->set_file_state(std::move(errors), options.get_enrolled_peers());
+      reporter->set_file_state(std::move(errors), options.describe_gateway());
       maintenance_time = now + kMaintenanceInterval;
     }
     if (now >= snapshot_time) {

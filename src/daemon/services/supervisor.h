@@ -22,7 +22,7 @@ struct SupervisorOptions {
   /// must not write to a disk, whose stall would then delay revocations.
   std::function<FileErrors(bool is_reload_requested)> maintain_files;
   /// Runs on the main thread at the start, and after each `maintain_files`.
-  std::function<gateway::SharedPeerDirectory()> get_enrolled_peers = [] { return nullptr; };
+  std::function<std::optional<GatewayDescription>()> describe_gateway = [] { return std::nullopt; };
   std::weak_ptr<const CloseHistory> close_history;  ///< Only on a gateway.
 };
 

@@ -82,6 +82,7 @@ std::future<Snapshot> Worker::request_snapshot() {
     std::optional<Snapshot> snapshot = service_->poll_snapshot(io::read_host_time());
     const bool is_complete = snapshot.has_value();
     if (is_complete) {
+      snapshot->cpu_time = io::read_system_clock(CLOCK_THREAD_CPUTIME_ID);
       promise->set_value(std::move(*snapshot));
     }
     return is_complete;

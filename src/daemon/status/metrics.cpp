@@ -1,4 +1,4 @@
-// No label value in this file comes from a peer or a file. robot_metrics.cpp has the others.
+// No label value in this file comes from a peer. robot_metrics.cpp has those.
 
 #include "daemon/status/metrics.h"
 
@@ -85,6 +85,8 @@ void add_host_families(FamilyList& list, const StatusReport& report) {
       .add_sample(to_seconds(totals.log_delay));
   list.add_family("log_failing", "1 from a failed commit of the log until a successful one.")
       .add_sample(!totals.log_error.empty());
+  list.add_family("state_failing", "1 while a file other than the log cannot be written.")
+      .add_sample(!totals.state_error.empty() || !report.file_errors.saved_ports.empty());
   list.add_family("reload_failed", "1 if the robots, operators or gateways file is not in use.")
       .add_sample(!report.file_errors.reload.empty());
   list.add_family("snapshot_age_seconds", "Time since the slowest worker published statistics.")
@@ -110,6 +112,16 @@ void add_gateway_families(FamilyList& list, const StatusReport& report) {
       .add_samples<RefusalReason>("reason", totals.reported.refused);
   list.add_family("stopped_confirming_peers", "Peers that have ceased to confirm deliveries.")
       .add_sample(std::ranges::count_if(report.peers, has_stopped_confirming));
+}
+
+void add_zone_families(FamilyList& list, const StatusReport& report) {
+  const auto placement = report.gateway->layout.placement.value_or(membership::Placement{});
+  list.add_family("zone_info", "This gateway's labels in the gateway list.")
+      .add_sample(1, {{"zone", placement.zone}, {"region", placement.region}});
+  list.add_family("load", "The cores and connections that the workers have used recently.")
+      .add_samples<Resource>("resource", report.load);
+  list.add_family("capacity", "The cores and connections that the workers can use.")
+      .add_samples<Resource>("resource", report.gateway->capacity);
 }
 
 /// Adds a sample for each of `services`, which is 1 if it is in `true_services`.
@@ -160,6 +172,7 @@ std::string format_metrics(const StatusReport& report) {
     add_own_link_families(list, report);
   } else if (report.identity.role == DaemonRole::gateway) {
     add_gateway_families(list, report);
+    add_zone_families(list, report);
     add_service_families(list, get_service_states(report));
     add_fleet_families(list, report);
   }

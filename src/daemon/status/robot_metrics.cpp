@@ -35,8 +35,8 @@ void add_usage(const LinkUsage& usage, bool is_recent, RobotRow& row) {
 }
 
 bool is_enrolled_robot(const StatusReport& report, std::string_view name) {
-  const auto peer = report.enrolled_peers->find_by_name(name);
-  return peer && report.enrolled_peers->get_peer(*peer).role == PeerRole::robot;
+  const auto peer = report.gateway->enrolled_peers->find_by_name(name);
+  return peer && report.gateway->enrolled_peers->get_peer(*peer).role == PeerRole::robot;
 }
 
 RobotRows build_rows(const StatusReport& report) {
@@ -65,7 +65,7 @@ std::set<std::string_view> list_revoked_robots(const StatusReport& report) {
     for (const LinkUsage& usage : snapshot->link_usage) {
       if (snapshot->time < usage.change_time + CloseHistory::kRetention &&
           is_peer_name(usage.robot_name) &&  // An operator's qualified name is none.
-          !report.enrolled_peers->find_by_name(usage.robot_name)) {
+          !report.gateway->enrolled_peers->find_by_name(usage.robot_name)) {
         names.insert(usage.robot_name);
       }
     }
@@ -194,7 +194,7 @@ void add_own_link_families(FamilyList& list, const StatusReport& report) {
 void add_fleet_families(FamilyList& list, const StatusReport& report) {
   const RobotRows rows = build_rows(report);
   list.add_family("enrolled_robots", "Robots in the robots file.")
-      .add_sample(report.enrolled_peers->get_robot_count());
+      .add_sample(report.gateway->enrolled_peers->get_robot_count());
   list.add_family("robot_revoked", "1 if the robot was here in the past hour, and is revoked.");
   for (const std::string_view robot : list_revoked_robots(report)) {
     list.add_sample(1, make_labels(robot));

@@ -142,6 +142,9 @@ void add_totals(Statistics& sum, const Statistics& part) {
   if (sum.log_error.empty()) {
     sum.log_error = part.log_error;
   }
+  if (sum.state_error.empty()) {
+    sum.state_error = part.state_error;
+  }
 }
 
 void add_counters(ChannelCounters& sum, const ChannelCounters& part) {

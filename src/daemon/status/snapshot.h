@@ -75,6 +75,7 @@ struct Snapshot {
   std::vector<ClientSnapshot> clients;  ///< Every worker has all of them.
   std::deque<LinkUsage> link_usage;     ///< A deque grows without moving its elements.
   ArrivalCounters arrivals;
+  Duration cpu_time{};  ///< Of the worker's thread.
   // Only on a gateway:
   RobotCounters robot_totals;
   gateway::ServiceStates service_states;  ///< Every worker has the same.

@@ -124,6 +124,27 @@ Json convert_membership(const StatusReport& report) {
           {"peers_with_previous_key", membership.peers_with_previous_key}};
 }
 
+void add_gateway_members(const StatusReport& report, Json& document) {
+  const ZoneLayout& layout = report.gateway->layout;
+  const auto& placement = layout.placement;
+  document["placement"] = placement ? Json{{"zone", placement->zone},
+                                           {"region", placement->region},
+                                           {"weight", placement->weight}}
+                                    : Json{};
+  Json& zones = document["zones"] = Json::array();
+  for (const ZoneSummary& zone : layout.zones) {
+    zones.push_back({{"zone", zone.name},
+                     {"region", zone.region},
+                     {"gateways", zone.gateway_count},
+                     {"weight", zone.weight}});
+  }
+  for (std::size_t index = 0; index < kResourceCount; ++index) {
+    const double ratio = report.load[index] / report.gateway->capacity[index];
+    document["load"][std::string{to_string(static_cast<Resource>(index))}] = {
+        {"ratio", ratio}, {"ratio_after_zone_loss", ratio * layout.failover_factor}};
+  }
+}
+
 }  // namespace
 
 std::string format_status_json(const StatusReport& report) {
@@ -151,6 +172,9 @@ std::string format_status_json(const StatusReport& report) {
                 {"clients", convert_clients(report.clients)},
                 {"peers", std::move(peers)}};
   visit_endpoint_statistics(make_statistic_writer(document), totals);
+  if (report.gateway) {
+    add_gateway_members(report, document);
+  }
   // A path name comes from the robot, and may be invalid UTF-8.
   return document.dump(-1, ' ', true, Json::error_handler_t::replace);
 }

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "base/duration_math.h"
 #include "core/subflow/feature_negotiation.h"
 #include "daemon/status/membership_report.h"
 
@@ -194,6 +195,35 @@ void append_peers(TimePoint now, const SnapshotWindow& window, StatusReport& rep
   }
 }
 
+void add_load(const SnapshotWindow& window, ResourceAmounts& load) {
+  const Snapshot& latest = *window.latest;
+  // The start of a process would dominate a shorter window.
+  const Duration length =
+      std::max(latest.time - window.baseline->time, SnapshotHistory::kBaselineInterval);
+  load[static_cast<std::size_t>(Resource::cpu)] +=
+      to_seconds(latest.cpu_time - window.baseline->cpu_time) / to_seconds(length);
+  load[static_cast<std::size_t>(Resource::connections)] +=
+      static_cast<double>(std::ranges::count_if(
+          latest.peers, [](const PeerSnapshot& peer) { return peer.state.is_connected; }));
+}
+
+void diagnose_capacity(StatusReport& report) {
+  if (!report.gateway || !report.gateway->layout.critical_zone) {
+    return;
+  }
+  const ZoneLayout& layout = report.gateway->layout;
+  for (std::size_t index = 0; index < kResourceCount; ++index) {
+    const double ratio =
+        layout.failover_factor * report.load[index] / report.gateway->capacity[index];
+    if (ratio > kMaxFailoverLoadRatio) {
+      report.problems.push_back(
+          fmt::format("capacity: if zone {} is lost, this gateway needs about {:.0f}% of its {}",
+                      format_zone_name(*layout.critical_zone), 100 * ratio,
+                      to_string(static_cast<Resource>(index))));
+    }
+  }
+}
+
 void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
   const auto report_if = [&]<typename Value>(bool condition, std::string_view format,
                                              const Value& value) {
@@ -206,6 +236,8 @@ void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
             totals.log_error);
   report_if(totals.log_delay > kMaxHealthyLogDelay,
             "disk: the log is {} s behind, which delays outcomes", totals.log_delay / 1s);
+  report_if(!totals.state_error.empty(), "disk: cannot write a file other than the log: {}",
+            totals.state_error);
   report_if(!report.file_errors.saved_ports.empty(), "disk: cannot save the channel ports: {}",
             report.file_errors.saved_ports);
   report_if(!report.file_errors.reload.empty(), "reload failed: {}", report.file_errors.reload);
@@ -240,11 +272,13 @@ void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
 
 StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
                                  std::span<const SnapshotWindow> windows,
-                                 const FileErrors& file_errors) {
+                                 const FileErrors& file_errors,
+                                 const std::optional<GatewayDescription>& gateway) {
   StatusReport report{.identity = identity,
                       .time = now,
                       .worker_count = windows.size(),
-                      .file_errors = file_errors};
+                      .file_errors = file_errors,
+                      .gateway = gateway};
   Statistics baseline_totals;
   for (const SnapshotWindow& window : windows) {
     report.snapshot_age = std::max(report.snapshot_age, now - window.latest->time);
@@ -252,6 +286,7 @@ StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
     add_totals(baseline_totals, window.baseline->totals);
     add_counters(report.channel_totals, window.latest->channel_totals);
     append_peers(now, window, report);
+    add_load(window, report.load);
     report.clients = window.latest->clients;
     report.snapshots.push_back(window.latest);
   }
@@ -260,6 +295,7 @@ StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
     return std::tuple{peer.health, -miss_ratio, std::string_view{peer.snapshot->name}};
   });
   diagnose_daemon(baseline_totals, report);
+  diagnose_capacity(report);
   return report;
 }
 

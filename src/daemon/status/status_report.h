@@ -11,6 +11,7 @@
 #include "core/endpoint/incident_detector.h"
 #include "core/gateway/peer_directory.h"
 #include "daemon/status/snapshot.h"
+#include "daemon/status/zone_report.h"
 
 namespace mpdgram::daemon {
 
@@ -26,6 +27,13 @@ struct DaemonIdentity {
 struct FileErrors {
   std::string reload;
   std::string saved_ports;
+};
+
+/// What a gateway's settings and files say.
+struct GatewayDescription {
+  gateway::SharedPeerDirectory enrolled_peers;
+  ZoneLayout layout;
+  ResourceAmounts capacity{};
 };
 
 /// In the order in which an operator needs to see them. The metric robot_health exports the values.
@@ -63,13 +71,14 @@ struct StatusReport {
   std::vector<PeerReport> peers;      ///< By health, then by miss ratio, then by name.
   std::vector<ClientSnapshot> clients;
   std::vector<std::shared_ptr<const Snapshot>> snapshots;  ///< The latest of each worker.
-  gateway::SharedPeerDirectory enrolled_peers;             ///< Only on a gateway.
+  std::optional<GatewayDescription> gateway;
+  ResourceAmounts load{};                        ///< The recent one.
   std::map<std::string, TimePoint> close_times;  ///< For a gateway's metrics. See CloseHistory.
 };
 
-[[nodiscard]] StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
-                                               std::span<const SnapshotWindow> windows,
-                                               const FileErrors& file_errors);
+[[nodiscard]] StatusReport build_status_report(
+    TimePoint now, const DaemonIdentity& identity, std::span<const SnapshotWindow> windows,
+    const FileErrors& file_errors, const std::optional<GatewayDescription>& gateway = {});
 
 /// Returns the share of the recent datagrams of both directions that were refused, unconfirmed or
 /// missed.

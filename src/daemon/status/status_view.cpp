@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/quote.h"
 #include "daemon/common/logging.h"
+#include "daemon/status/zone_report.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -87,6 +88,35 @@ std::string format_membership(const Json& list, std::size_t max_name_count) {
   append_names("peers_with_newer_list", "a newer gateway list than this gateway's");
   append_names("peers_with_previous_key", "a previous key");
   return text;
+}
+
+std::string format_zones(const Json& status) {
+  if (!status.contains("load")) {
+    return {};
+  }
+  const Json& placement = status.at("placement");
+  Row zones;
+  for (const Json& zone : status.at("zones")) {
+    const bool is_own = !placement.is_null() && placement.at("zone") == zone.at("zone") &&
+                        placement.at("region") == zone.at("region");
+    zones.push_back(fmt::format(
+        "{} ({}{})", format_zone_name({get_text(zone, "region"), get_text(zone, "zone")}),
+        zone.at("gateways").dump(), is_own ? ", with this one" : ""));
+  }
+  const auto format_loads = [&](const char* key) {
+    Row parts;
+    for (const auto& [resource, load] : status.at("load").items()) {
+      parts.push_back(
+          fmt::format("{} {:.0f}%", escape_text(resource), 100 * get_number(load, key)));
+    }
+    return fmt::format("{}", fmt::join(parts, ", "));
+  };
+  if (zones.empty()) {
+    return fmt::format("load: {}\n", format_loads("ratio"));
+  }
+  return fmt::format("gateways by zone: {}\nload: {}; without another zone: {}\n",
+                     fmt::join(zones, ", "), format_loads("ratio"),
+                     format_loads("ratio_after_zone_loss"));
 }
 
 /// Many robots with the same fault on the same path point to a carrier instead of a robot.
@@ -189,7 +219,7 @@ std::string format_text(const Json& status, const StatusViewOptions& options) {
   std::string text = format_summary(status);
   text += format_membership(status.at("gateway_list"), options.max_peer_count);
   if (is_fleet_view) {
-    text += format_fleet_summary(status.at("peers"));
+    text += format_zones(status) + format_fleet_summary(status.at("peers"));
   }
   text += format_peers(peers, peer_title);
   if (peers.size() < all_peers.size()) {

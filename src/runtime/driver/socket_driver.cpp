@@ -164,8 +164,8 @@ void SocketDriver::update_descriptor() {
 
 void SocketDriver::complete_statistics(Statistics& statistics) const {
   resources_.log_writer->fill_statistics(statistics);
-  if (statistics.log_error.empty() && resources_.files.epoch_history) {
-    statistics.log_error = resources_.files.epoch_history->get_error();
+  if (resources_.files.epoch_history) {
+    statistics.state_error = resources_.files.epoch_history->get_error();
   }
   sockets_.fill_statistics(statistics);
 }

@@ -346,8 +346,8 @@ std::uint64_t SocketTable::count_receive_drops() const {
 void SocketTable::fill_statistics(Statistics& statistics) const {
   statistics.socket_send_errors = send_error_count_;
   statistics.socket_receive_drops = count_receive_drops();
-  if (capture_ && statistics.log_error.empty()) {
-    statistics.log_error = capture_->get_error().value_or(Error{}).message;
+  if (capture_ && statistics.state_error.empty()) {
+    statistics.state_error = capture_->get_error().value_or(Error{}).message;
   }
 }
 

@@ -344,4 +344,5 @@ class mpdgram_statistics(ctypes.Structure):
         ("gateway_list_version", ctypes.c_uint64),
         ("throttled_connections", ctypes.c_uint64),
         ("clock_steps", ctypes.c_uint64),
+        ("state_error", ctypes.c_char_p),
     ]

@@ -91,6 +91,7 @@ class Statistics:
     unconnected_paths: list[PathStatistics]
     gateway_list_version: int
     clock_steps: int
+    state_error: str
 
 
 def _decode_member(source: Any, name: str, field_type: Any) -> object:
