@@ -47,7 +47,7 @@ class RecordingApplication : public TestApplication {
   [[nodiscard]] bool is_gateway() const {
     return context_.process.role == history::ProcessRole::gateway;
   }
-  [[nodiscard]] std::uint32_t get_robot(PeerId peer) const;
+  [[nodiscard]] virtual std::uint32_t get_robot(PeerId peer) const;
   [[nodiscard]] history::ConnectionKey get_connection(PeerId peer, Epoch epoch) const;
 
   void handle_connected(std::uint32_t robot);

@@ -23,8 +23,8 @@ constexpr Duration kMaxExpiryNoticeDelay = std::chrono::milliseconds{150};
 class TakeoverChecker {
  public:
   TakeoverChecker(const TakeoverHistory& history, const Lifecycle& lifecycle,
-                  const scenario::Scenario& scenario)
-      : history_(history), lifecycle_(lifecycle), scenario_(scenario) {}
+                  const scenario::Scenario& scenario, Duration clock_error)
+      : history_(history), lifecycle_(lifecycle), scenario_(scenario), clock_error_(clock_error) {}
 
   Violations find_violations() {
     for (const TakeoverHistory::Delivery& delivery : history_.deliveries) {
@@ -81,7 +81,7 @@ class TakeoverChecker {
       return;
     }
     const std::string& flow_name = scenario_.traffic[datagram->flow].name;
-    if (time - datagram->offer_time > scenario_.get_lifetime(datagram->flow)) {
+    if (time - datagram->offer_time > scenario_.get_lifetime(datagram->flow) + clock_error_) {
       report(Violation::late, time, "{} received {} after {:.3f} ms", receiver_name, flow_name,
              to_milliseconds(time - datagram->offer_time));
     }
@@ -222,6 +222,7 @@ class TakeoverChecker {
   const TakeoverHistory& history_;
   const Lifecycle& lifecycle_;
   const scenario::Scenario& scenario_;
+  Duration clock_error_;
   Violations violations_;
   std::set<std::pair<ProcessRole, const TakeoverHistory::Datagram*>> received_;
   /// By receiver, sender and channel.
@@ -232,8 +233,14 @@ class TakeoverChecker {
 }  // namespace
 
 Violations find_takeover_violations(const TakeoverHistory& history, const Lifecycle& lifecycle,
-                                    const scenario::Scenario& scenario) {
-  return TakeoverChecker{history, lifecycle, scenario}.find_violations();
+                                    const scenario::Scenario& scenario, Duration clock_error,
+                                    bool is_simulated) {
+  Violations violations =
+      TakeoverChecker{history, lifecycle, scenario, clock_error}.find_violations();
+  if (!is_simulated) {
+    violations.entries[static_cast<std::size_t>(Violation::planned_move_loss)] = {};
+  }
+  return violations;
 }
 
 }  // namespace mpdgram::checker

@@ -102,6 +102,12 @@ class ThreadedEmulator final : public Emulator {
 
 }  // namespace
 
+void EmulatorHealth::add_packet(Duration lateness) {
+  ++forwarded_packet_count;
+  late_packet_count += lateness > kMaxLateness ? 1 : 0;
+  max_lateness_ms = std::max(max_lateness_ms, to_milliseconds(lateness));
+}
+
 bool is_valid(const EmulatorHealth& health) {
   return health.late_packet_count <= kMaxLateRatio * health.forwarded_packet_count &&
          health.socket_drop_count <= kMaxSocketDropRatio * health.forwarded_packet_count;

@@ -44,6 +44,8 @@ struct EmulatorHealth {
   /// Packets lost in the emulator's own sockets, and not by the model.
   std::uint64_t socket_drop_count = 0;
   double max_lateness_ms = 0;
+
+  void add_packet(Duration lateness);
 };
 
 inline constexpr Duration kMaxLateness = std::chrono::milliseconds{5};

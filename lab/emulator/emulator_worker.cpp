@@ -262,10 +262,7 @@ void EmulatorWorker::forward_packet(const emulation::Packet& packet) {
     config_.forward_observer(index_, flow, now - packet.send_time);
   }
   if (model_.get_period().find_interval(packet.time)) {
-    const Duration lateness = now - packet.time + packet.entry_lateness;
-    ++health.forwarded_packet_count;
-    health.late_packet_count += lateness > kMaxLateness ? 1 : 0;
-    health.max_lateness_ms = std::max(health.max_lateness_ms, to_milliseconds(lateness));
+    health.add_packet(now - packet.time + packet.entry_lateness);
   }
 }
 

@@ -1,6 +1,6 @@
 #include "lab/emulator/relay_layout.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "core/wire/byte_io.h"
 #include "runtime/io/native_address.h"
@@ -14,8 +14,8 @@ constexpr std::uint32_t kFirstRobotIp = 0x7F400001;
 std::string get_bind_address(const RelayLayout& layout, std::size_t path_count, std::uint32_t robot,
                              std::size_t path) {
   if (layout.first_robot_port == 0) {
-    const std::uint32_t ip = kFirstRobotIp + robot;
-    return fmt::format("{}.{}.{}.{}", ip >> 24U, ip >> 16U & 0xFFU, ip >> 8U & 0xFFU, ip & 0xFFU);
+    const SocketAddress address = get_loopback_address(robot);
+    return fmt::format("{}", fmt::join(std::span{address.ip}.first(4), "."));
   }
   SocketAddress address = get_source_address(layout.listen);
   address.port = layout.first_robot_port + robot * path_count + path;
@@ -23,6 +23,13 @@ std::string get_bind_address(const RelayLayout& layout, std::size_t path_count, 
 }
 
 }  // namespace
+
+SocketAddress get_loopback_address(std::uint32_t robot) {
+  SocketAddress address{.family = AddressFamily::ipv4};
+  wire::ByteWriter{std::as_writable_bytes(std::span{address.ip})}.write_integer<4>(kFirstRobotIp +
+                                                                                   robot);
+  return address;
+}
 
 RelayedPath get_relayed_path(const RelayLayout& layout, std::size_t path_count,
                              std::size_t gateway_count, std::uint32_t robot, std::size_t path) {

@@ -28,6 +28,9 @@ struct RelayedPath {
   std::vector<std::string> via;  ///< Indexed by gateway.
 };
 
+/// Returns the address that `robot` binds on the host of its emulator. The port is 0.
+[[nodiscard]] SocketAddress get_loopback_address(std::uint32_t robot);
+
 /// Computes Emulator::get_relayed_path on another host. `layout.listen` must have a port.
 [[nodiscard]] RelayedPath get_relayed_path(const RelayLayout& layout, std::size_t path_count,
                                            std::size_t gateway_count, std::uint32_t robot,

@@ -60,6 +60,13 @@ void ChildProcess::send_signal(int signal_number) const {
   }
 }
 
+void ChildProcess::send_group_signal(int signal_number) const {
+  // The group exists only once the child has started its session.
+  if (!wait_status_ && ::kill(-process_id_, signal_number) != 0) {
+    send_signal(signal_number);
+  }
+}
+
 std::optional<int> ChildProcess::poll_exit() {
   if (int status = 0; !wait_status_ && ::waitpid(process_id_, &status, WNOHANG) == process_id_) {
     wait_status_ = status;

@@ -28,6 +28,8 @@ class ChildProcess {
 
   [[nodiscard]] pid_t get_id() const { return process_id_; }
   void send_signal(int signal_number) const;
+  /// With SessionMode::separate, the signal also reaches the child's own children.
+  void send_group_signal(int signal_number) const;
   /// Returns the status of waitpid(2) if the child has ended. It is 0 for success.
   [[nodiscard]] std::optional<int> poll_exit();
 

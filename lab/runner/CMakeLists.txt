@@ -1,2 +1,3 @@
-mpdgram_add_module(runner DEPENDS mpdgram_api mpdgram_checker mpdgram_emulator mpdgram_process
-                   PkgConfig::zstd)
+mpdgram_add_module(runner
+  DEPENDS mpdgram_client mpdgram_daemon_config mpdgram_emulator mpdgram_process mpdgram_simulator
+          PkgConfig::zstd)

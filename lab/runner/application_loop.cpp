@@ -77,7 +77,7 @@ void ApplicationLoop::apply_notifications() {
       hosted.application->start_traffic(status_.get_traffic_start());
     }
     if (must_close) {
-      hosted.endpoint->close();
+      hosted.application->start_shutdown(*hosted.endpoint);
     }
   }
   std::ranges::fill(due_times_, history::TrueTime{});

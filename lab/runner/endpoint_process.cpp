@@ -6,6 +6,8 @@
 #include "base/error.h"
 #include "lab/application/clock_error.h"
 #include "lab/runner/application_loop.h"
+#include "lab/runner/gateway_daemon.h"
+#include "lab/runner/generator_process.h"
 #include "lab/scenario/timeline.h"
 
 namespace mpdgram::runner {
@@ -53,7 +55,7 @@ RobotConfig make_robot_config(const HostContext& host, history::ProcessId robot)
       .policy = plan.policy};
   for (std::size_t index = 0; index < scenario.gateway_count; ++index) {
     config.gateways.push_back(
-        {host.gateways[index].public_key, to_string(plan.gateway_addresses[index])});
+        {host.fleet.gateways[index].public_key, to_string(plan.gateway_addresses[index])});
   }
   const auto& layout = plan.emulators[plan.get_emulator_index(robot.index)];
   const scenario::RobotSettings settings = make_robot_schedule(scenario, robot.index).initial;
@@ -77,7 +79,7 @@ GatewayConfig make_gateway_config(const HostContext& host, history::ProcessId ga
       .private_key = application::derive_test_key(plan.scenario.seed, gateway.role, gateway.index),
       .state_directory = host.get_state_directory(gateway),
       .listen = to_string(plan.get_listen_address(plan.gateway_addresses[gateway.index])),
-      .robots = host.robots,
+      .robots = host.fleet.robots,
       .policy = plan.policy};
 }
 
@@ -124,14 +126,26 @@ void run_gateway(const HostContext& host, history::ProcessId process) {
   }
 }
 
+void run_gateway_daemon(const HostContext& host, history::ProcessId process) {
+  GatewayDaemon daemon{host, process};
+  ApplicationLoop loop{host.status};
+  loop.add_application(
+      host_application(host, process, 0, daemon.attach_client(),
+                       [&](const application::ApplicationContext& context, Client& client) {
+                         return daemon.make_application(context, client);
+                       }));
+  loop.run_applications();
+}
+
 }  // namespace
 
 void run_endpoint_process(const HostContext& host, std::span<const history::ProcessId> endpoints) {
   install_application_signal_handlers();
+  const bool has_daemons = host.plan.options.has_daemons;
   if (endpoints.front().role == history::ProcessRole::robot) {
-    run_robots(host, endpoints);
+    (has_daemons ? run_generator_process : run_robots)(host, endpoints);
   } else {
-    run_gateway(host, endpoints.front());
+    (has_daemons ? run_gateway_daemon : run_gateway)(host, endpoints.front());
   }
 }
 

@@ -7,6 +7,7 @@
 #include "lab/application/fleet_identity.h"
 #include "lab/runner/attempt.h"
 #include "lab/runner/shared_status.h"
+#include "lab/simulator/simulated_worker.h"
 
 namespace mpdgram::runner {
 
@@ -15,13 +16,10 @@ struct HostContext {
   const RunPlan& plan;
   Attempt attempt;
   SharedStatus status{plan.scenario};
-  std::vector<Peer> robots = application::make_test_peers(
-      plan.scenario.seed, history::ProcessRole::robot, plan.scenario.robot_count);
-  std::vector<Peer> gateways = application::make_test_peers(
-      plan.scenario.seed, history::ProcessRole::gateway, plan.scenario.gateway_count);
+  simulator::FleetDefinition fleet{plan.scenario, plan.policy};
 
   [[nodiscard]] const std::string& get_name(history::ProcessRole role, std::uint32_t index) const {
-    return (role == history::ProcessRole::robot ? robots : gateways)[index].name;
+    return (role == history::ProcessRole::robot ? fleet.robots : fleet.gateways)[index].name;
   }
   [[nodiscard]] std::filesystem::path get_state_directory(history::ProcessId process) const {
     return plan.options.state_directory / get_name(process.role, process.index);

@@ -62,7 +62,7 @@ Result<std::vector<Host>> load_host_list(const std::filesystem::path& path) {
     hosts.push_back(*host);
   }
   for (const HostRole& role : kHostRoles) {
-    if (std::ranges::none_of(hosts, role.flag)) {
+    if (role.flag != &Host::runs_emulator && std::ranges::none_of(hosts, role.flag)) {
       return make_error("{}: no host has the role {}", path.string(), role.name);
     }
   }

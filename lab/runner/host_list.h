@@ -18,7 +18,7 @@ struct Host {
   friend bool operator==(const Host&, const Host&) = default;
 };
 
-/// Reads lines of "HOST ROLE[,ROLE...]". Fails unless every role has a host.
+/// Reads lines of "HOST ROLE[,ROLE...]". Fails unless the gateways and the robots have a host.
 [[nodiscard]] Result<std::vector<Host>> load_host_list(const std::filesystem::path& path);
 
 }  // namespace mpdgram::runner

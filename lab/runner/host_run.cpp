@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "lab/history/history_file.h"
+#include "lab/runner/gateway_daemon.h"
 #include "lab/runner/host_archive.h"
 #include "lab/runner/run_settings.h"
 #include "lab/runner/supervisor.h"
@@ -16,9 +17,8 @@ namespace {
 constexpr Duration kMultiHostResolution = std::chrono::microseconds{20};
 
 /// Adds what the durable log of `endpoint` says to `history`.
-void load_log(const HostContext& host, const history::KeyIndex& key_index,
-              history::ProcessId endpoint, history::History& history) {
-  history::LogTap tap{key_index, history.add_recorder(endpoint)};
+void load_log(const HostContext& host, history::ProcessId endpoint, history::History& history) {
+  history::LogTap tap{host.fleet.key_index, history.add_recorder(endpoint)};
   if (const auto directory = host.get_state_directory(endpoint); exists(directory)) {
     get_or_throw(log::read_log(
         directory, [&](const log::Commit& commit) { tap.observe_batch(commit.batch); }));
@@ -46,16 +46,16 @@ HostArchive make_archive(const HostContext& host) {
       archive.histories.push_back({.process = {role, index}});
     }
   }
-  const history::KeyIndex key_index = application::make_key_index(host.robots, host.gateways);
   run_in_parallel(archive.histories.size(), [&](std::size_t index) {
     history::History history;
     if (index < history_paths.size()) {
       get_or_throw(load_history_file(history_paths[index], {}, history));
     } else {
-      load_log(host, key_index, archive.histories[index].process, history);
+      load_log(host, archive.histories[index].process, history);
     }
-    archive.histories[index].records = pack_history(
-        get_or_throw(history.index_streams(plan.scenario.robot_count)), archive.time_resolution);
+    archive.histories[index].records =
+        pack_history(get_or_throw(history.index_streams(plan.scenario.get_client_count())),
+                     archive.time_resolution);
   });
   return archive;
 }
@@ -87,6 +87,9 @@ Result<std::filesystem::path> run_host(const RunPlan& plan) {
   io::raise_descriptor_limit();
   const HostContext host{plan, get_attempt(plan.options, earlier_attempts.size())};
   if (earlier_attempts.empty() || can_rejoin(plan, earlier_attempts.front())) {
+    if (plan.options.has_daemons) {
+      write_gateway_files(host);
+    }
     supervise_host(host, earlier_attempts);
   } else {
     fmt::print(stderr, "archiving the interrupted run in {}\n", working_directory.string());

@@ -25,6 +25,13 @@ std::vector<ProcessPlan> plan_processes(const RunPlan& plan) {
   }
   std::vector<ProcessPlan> processes;
   for (const std::uint32_t robot : plan.local_robots) {
+    if (plan.options.has_daemons) {
+      // A generator applies the actions of its robots itself.
+      const std::size_t index = plan.get_generator_index(robot);
+      processes.resize(std::max(processes.size(), index + 1));
+      processes[index].indices.push_back(robot);
+      continue;
+    }
     const auto& robot_actions = actions[{scenario::ProcessRole::robot, robot}];
     if (processes.empty() || processes.back().actions != robot_actions ||
         processes.back().indices.size() == plan.options.robots_per_process) {

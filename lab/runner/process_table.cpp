@@ -132,11 +132,11 @@ void ProcessTable::apply_action(Process& process, scenario::ProcessActionKind ki
       break;
     case pause:
       record_transition(process, history::Transition::paused);
-      process.child->send_signal(SIGSTOP);
+      process.child->send_group_signal(SIGSTOP);
       process.is_paused = true;
       break;
     case resume:
-      process.child->send_signal(SIGCONT);
+      process.child->send_group_signal(SIGCONT);
       record_transition(process, history::Transition::resumed);
       process.is_paused = false;
       break;
@@ -166,7 +166,7 @@ void ProcessTable::start_process(Process& process) {
 
 void ProcessTable::kill_process(Process& process) {
   record_transition(process, history::Transition::killed);
-  process.child->send_signal(SIGKILL);
+  process.child->send_group_signal(SIGKILL);
   process.is_running = false;
 }
 

@@ -24,6 +24,7 @@ constexpr const char* kLocalHostName = "localhost";
 constexpr std::uint16_t kFirstLoopbackPort = 20000;
 /// Datagrams per second that leave a thread headroom for bursts, with the most frequent feedback.
 constexpr double kEmulatorWorkerRate = 7'500;
+constexpr double kGeneratorRate = 25'000;
 constexpr double kGatewayWorkerRate = 30'000;
 /// Hosts must agree on the emulators' worker count, so it cannot depend on their processors.
 constexpr std::size_t kMaxSharedWorkerCount = 8;
@@ -45,9 +46,9 @@ void choose_worker_counts(RunPlan& plan, std::size_t emulator_count) {
   const std::size_t core_count = std::thread::hardware_concurrency();
   const std::size_t gateway_count = plan.scenario.gateway_count;
   if (plan.options.emulator_worker_count == 0) {
-    plan.options.emulator_worker_count =
-        count_needed_workers(plan.scenario, kEmulatorWorkerRate, emulator_count,
-                             plan.has_host_list() ? kMaxSharedWorkerCount : core_count / 2);
+    plan.options.emulator_worker_count = count_needed_workers(
+        plan.scenario, plan.options.has_daemons ? kGeneratorRate : kEmulatorWorkerRate,
+        emulator_count, plan.has_host_list() ? kMaxSharedWorkerCount : core_count / 2);
   }
   if (plan.options.gateway_worker_count == 0) {
     plan.options.gateway_worker_count = plan.scenario.gateway_worker_count.value_or(
@@ -119,24 +120,44 @@ std::uint64_t get_robot_block_size(const scenario::Scenario& scenario, std::size
   return size;
 }
 
+bool has_constant_list(const scenario::Scenario& scenario) {
+  return scenario.list_changes.size() <= 1 &&
+         std::ranges::all_of(scenario.list_changes, [](const auto& change) {
+           return change.at == Duration{} && !change.publisher && !change.is_forged;
+         });
+}
+
 SocketAddress add_to_port(SocketAddress address, std::size_t offset) {
   address.port += offset;
   return address;
 }
 
+std::vector<Host> list_hosts(const RunOptions& options) {
+  std::vector<Host> hosts =
+      options.hosts.empty() ? std::vector{Host{kLocalHostName, true, true, true}} : options.hosts;
+  for (Host& host : hosts) {
+    host.runs_emulator = options.has_daemons ? host.runs_robots : host.runs_emulator;
+  }
+  return hosts;
+}
+
 /// The ports of a run are those of the start barrier, the gateways, the relays and the robots.
 Result<RunPlan> place_processes(RunPlan plan) {
   const scenario::Scenario& scenario = plan.scenario;
-  const std::vector<Host> hosts = plan.has_host_list()
-                                      ? plan.options.hosts
-                                      : std::vector{Host{kLocalHostName, true, true, true}};
+  const std::vector<Host> hosts = list_hosts(plan.options);
+  const bool has_daemons = plan.options.has_daemons;
+  if (std::ranges::none_of(hosts, &Host::runs_emulator)) {
+    return make_error("no host has the role emulator");
+  }
   choose_worker_counts(plan, std::ranges::count_if(hosts, &Host::runs_emulator));
   const std::size_t worker_count = plan.options.emulator_worker_count;
   const std::size_t relay_offset = 1 + scenario.gateway_count;
   const std::size_t robot_offset =
       relay_offset + worker_count * scenario.paths.size() * scenario.gateway_count;
   const std::size_t port_count =
-      robot_offset + (plan.has_host_list() ? scenario.robot_count * scenario.paths.size() : 0);
+      has_daemons ? relay_offset
+                  : robot_offset +
+                        (plan.has_host_list() ? scenario.robot_count * scenario.paths.size() : 0);
 
   const auto addresses = plan.has_host_list() ? resolve_hosts(plan.options)
                                               : std::vector{find_loopback_ports(port_count)};
@@ -152,7 +173,7 @@ Result<RunPlan> place_processes(RunPlan plan) {
   }
   const std::uint16_t first_robot_port = plan.has_host_list() ? base_port + robot_offset : 0;
 
-  plan.robot_block_size = get_robot_block_size(scenario, worker_count);
+  plan.robot_block_size = get_robot_block_size(scenario, has_daemons ? 1 : worker_count);
   plan.gateway_addresses.resize(scenario.gateway_count);
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     const SocketAddress& address = (*addresses)[index];
@@ -178,6 +199,13 @@ Result<RunPlan> place_processes(RunPlan plan) {
 
 }  // namespace
 
+std::size_t RunPlan::count_network_slices() const {
+  const std::size_t block_count = (scenario.robot_count - 1) / robot_block_size + 1;
+  return options.has_daemons
+             ? std::min(emulators.size() * options.emulator_worker_count, block_count)
+             : emulators.size();
+}
+
 HostPlacement RunPlan::get_local_placement() const {
   HostPlacement placement{has_host_list() ? options.hosts[options.host_index].name : kLocalHostName,
                           local_robots,
@@ -198,6 +226,10 @@ Result<RunPlan> make_run_plan(const scenario::Scenario& scenario,
   if (options.host_index >= plan.get_host_count()) {
     return make_error("host index {} is not less than the number of hosts, {}", options.host_index,
                       plan.get_host_count());
+  }
+  if (options.has_daemons && !has_constant_list(scenario)) {
+    return make_error("{}: only `mpdgram sim` changes or forges gateway lists",
+                      scenario_path.string());
   }
   return compute_scenario_checksum(scenario_path).and_then([&](std::uint32_t checksum) {
     plan.scenario_checksum = checksum;

@@ -15,8 +15,11 @@ namespace mpdgram::runner {
 struct RunOptions {
   std::filesystem::path output_directory;  ///< Receives the histories.
   std::filesystem::path state_directory;   ///< Receives one state directory per endpoint.
+  /// If true, the gateways are daemons, and generators run the robots, operators and links.
+  bool has_daemons = false;
   std::uint32_t robots_per_process = 1;
-  /// Threads of each gateway and of each emulator. 0: enough for the scenario's traffic.
+  /// Threads of each gateway and of each emulator. 0: enough for the scenario's traffic. With
+  /// `has_daemons`, each robot host is an emulator, and its workers are generator processes.
   std::size_t gateway_worker_count = 0;
   std::size_t emulator_worker_count = 0;
 
@@ -66,6 +69,12 @@ struct RunPlan {
   [[nodiscard]] std::size_t get_emulator_index(std::uint32_t robot) const {
     return robot / robot_block_size % emulators.size();
   }
+  /// Returns the index of the generator of `robot` among those of its host.
+  [[nodiscard]] std::size_t get_generator_index(std::uint32_t robot) const {
+    return robot / robot_block_size / emulators.size() % options.emulator_worker_count;
+  }
+  /// Returns how many emulators or generators have a result, on all hosts.
+  [[nodiscard]] std::size_t count_network_slices() const;
   [[nodiscard]] HostPlacement get_local_placement() const;
   /// Returns what a process of this host binds in order to receive at `address`.
   [[nodiscard]] SocketAddress get_listen_address(const SocketAddress& address) const {

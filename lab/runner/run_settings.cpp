@@ -33,10 +33,11 @@ nlohmann::json describe_settings(const RunPlan& plan) {
   }
   return {{"scenario_checksum", plan.scenario_checksum},
           {"placement_checksum", compute_checksum(placement)},
+          {"daemons", plan.options.has_daemons},
           {"seed", plan.scenario.seed},
           {"robots", plan.scenario.robot_count},
           {"hosts", plan.get_host_count()},
-          {"emulators", plan.emulators.size()},
+          {"emulators", plan.count_network_slices()},
           {"profile", to_string(plan.scenario.profile)},
           {"scheduler", to_string(plan.policy.scheduler)},
           {"congestion", to_string(plan.policy.congestion)},

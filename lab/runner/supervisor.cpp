@@ -55,7 +55,7 @@ class Supervisor {
       return counts.open_count == counts.running_count &&
              (!emulator_ || host_.status.is_emulator_ready());
     };
-    if (host_.plan.local_emulator) {
+    if (host_.plan.local_emulator && !host_.plan.options.has_daemons) {
       emulator_.emplace("emulator", process::SessionMode::separate,
                         [this] { run_emulator_process(host_); });
     }
@@ -206,11 +206,15 @@ class Supervisor {
       return std::string{get_phase_name()};
     }
     const EndpointCounts counts = processes_->count_endpoints();
-    return fmt::format("{} {:.0f}/{:.0f} s: {}/{} robots connected, {} offered, {} delivered",
-                       get_phase_name(), to_seconds(std::max(get_scenario_time(), {})),
+    // A generator counts no datagrams.
+    const std::string traffic = host_.plan.options.has_daemons
+                                    ? std::string{}
+                                    : fmt::format(", {} offered, {} delivered",
+                                                  counts.offered_count, counts.delivered_count);
+    return fmt::format("{} {:.0f}/{:.0f} s: {}/{} robots connected{}", get_phase_name(),
+                       to_seconds(std::max(get_scenario_time(), {})),
                        to_seconds(host_.plan.scenario.duration + application::kDrainDuration),
-                       counts.connected_robot_count, host_.plan.local_robots.size(),
-                       counts.offered_count, counts.delivered_count);
+                       counts.connected_robot_count, host_.plan.local_robots.size(), traffic);
   }
 
   const HostContext& host_;

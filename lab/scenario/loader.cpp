@@ -326,7 +326,7 @@ Scenario read_scenario(TableReader root, const std::filesystem::path& path,
   read_elements(root, "operator", emulation::kMaxPathCount - scenario.paths.size(), scenario.paths,
                 [&](TableReader& table) { return read_operators(table, context, scenario); });
   if (!scenario.operators.empty() && !overrides.is_simulated) {
-    root.reject_key("operator", "only `mpdgram sim` runs operators");
+    root.reject_key("operator", "only `mpdgram sim` and `mpdgram load` run operators");
   }
   read_elements(root, "traffic", kMaxTrafficCount, scenario.traffic,
                 [&](TableReader& table) { return read_traffic(table, context, scenario); });

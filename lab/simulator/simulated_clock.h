@@ -7,10 +7,11 @@ namespace mpdgram::simulator {
 /// The clocks of one simulated process, as functions of the true time.
 class SimulatedClock {
  public:
-  explicit SimulatedClock(const application::ClockError& error)
+  /// `wall_origin` is the reading of an exact wall clock at true time 0.
+  SimulatedClock(const application::ClockError& error, Duration wall_origin)
       : origin_(kUptime + error.offset),
         drift_(error.drift_ppm * 1e-6),
-        wall_origin_(kWallTime + error.wall_clock_error) {}
+        wall_origin_(wall_origin + error.wall_clock_error) {}
 
   [[nodiscard]] TimePoint to_local_time(history::TrueTime time) const {
     return origin_ + time + duration_cast<Duration>(time * drift_);
@@ -33,7 +34,6 @@ class SimulatedClock {
  private:
   /// The reading of an exact clock at true time 0. It exceeds any offset and any run's duration.
   static constexpr Duration kUptime = std::chrono::years{10};
-  static constexpr Duration kWallTime = std::chrono::years{57};
 
   TimePoint origin_;
   double drift_;

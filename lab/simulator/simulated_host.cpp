@@ -17,12 +17,22 @@ constexpr Duration kMinStallDuration = std::chrono::milliseconds{100};
 using scenario::ProcessAction;
 using scenario::ProcessActionKind;
 
-/// Returns the key that signs a scenario's gateway lists, or its forged ones.
+}  // namespace
+
+std::map<history::ProcessId, std::vector<ProcessAction>> group_process_actions(
+    const scenario::Scenario& scenario) {
+  using enum history::ProcessRole;
+  constexpr std::array kRoles{robot, gateway, operator_station};
+  std::map<history::ProcessId, std::vector<ProcessAction>> actions;
+  for (const ProcessAction& action : scenario::make_process_actions(scenario)) {
+    actions[{kRoles.at(static_cast<std::size_t>(action.role)), action.index}].push_back(action);
+  }
+  return actions;
+}
+
 crypto::SigningKey make_authority_key(bool is_forged) {
   return {{{is_forged ? std::byte{2} : std::byte{1}}}};
 }
-
-}  // namespace
 
 SimulatedHost::SimulatedHost(history::ProcessId id, std::vector<ProcessAction> actions,
                              const FleetDefinition& fleet, ShardContext& shard,

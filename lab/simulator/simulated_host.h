@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -9,6 +10,35 @@
 #include "lab/simulator/simulated_worker.h"
 
 namespace mpdgram::simulator {
+
+/// Returns the actions of each host, by its first process.
+[[nodiscard]] std::map<history::ProcessId, std::vector<scenario::ProcessAction>>
+group_process_actions(const scenario::Scenario& scenario);
+
+/// Returns the key that signs a scenario's gateway lists, or its forged ones.
+[[nodiscard]] crypto::SigningKey make_authority_key(bool is_forged);
+
+/// Keeps the packets that arrive in one window.
+class ArrivalBuffer {
+ public:
+  /// Calls `visit_packet` with each arrival before `window_end`. It is valid until the next call.
+  void take_packets(emulation::NetworkShard& network, history::TrueTime window_end,
+                    const auto& visit_packet) {
+    std::size_t count = 0;
+    while (emulation::Packet* packet = network.poll_arrival(TimePoint{window_end - Duration{1}})) {
+      if (count == packets_.size()) {
+        packets_.push_back(*packet);
+      }
+      // The network gets a packet of the previous window in exchange, and reuses its buffer.
+      emulation::Packet& arrival = packets_[count++];
+      std::swap(arrival, *packet);
+      visit_packet(arrival);
+    }
+  }
+
+ private:
+  std::deque<emulation::Packet> packets_;
+};
 
 /// The machine of one robot, gateway or operator. It starts, kills, pauses and drains its process
 /// as the scenario says, and steers each packet to one of the process's workers.

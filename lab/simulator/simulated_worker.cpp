@@ -74,7 +74,8 @@ SimulatedWorker::SimulatedWorker(history::ProcessId id, const WorkerEnvironment&
                                        id.incarnation)
                   .draw_integer() +
               environment.worker_index) {
-  const SimulatedClock clock{application::draw_clock_error(environment.fleet.scenario, id)};
+  const SimulatedClock clock{application::draw_clock_error(environment.fleet.scenario, id),
+                             environment.fleet.wall_clock_origin};
   if (id.role == history::ProcessRole::robot) {
     open_robot(environment, clock);
   } else if (id.role == history::ProcessRole::operator_station) {

@@ -35,6 +35,7 @@ struct FleetDefinition {
   const scenario::Scenario& scenario;
   TransportPolicy policy;
   Mechanisms mechanisms;
+  Duration wall_clock_origin = std::chrono::years{57};  ///< See SimulatedClock.
   std::vector<Peer> robots;
   std::vector<Peer> gateways;
   history::KeyIndex key_index;

@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <barrier>
 #include <deque>
-#include <map>
 #include <thread>
 
 #include <nlohmann/json.hpp>
@@ -36,7 +35,7 @@ struct Shard {
 
   ShardContext context;
   std::deque<SimulatedHost> hosts;
-  std::deque<emulation::Packet> arrivals;  ///< Reused in every window.
+  ArrivalBuffer arrivals;
   std::optional<Error> error;
 };
 
@@ -82,12 +81,7 @@ class Simulation {
 
  private:
   void add_hosts(const emulation::ShardAssignment& assignment, history::History& history) {
-    std::map<history::ProcessId, std::vector<scenario::ProcessAction>> actions;
-    for (const scenario::ProcessAction& action : scenario::make_process_actions(fleet_.scenario)) {
-      using enum history::ProcessRole;
-      constexpr std::array kRoles{robot, gateway, operator_station};
-      actions[{kRoles.at(static_cast<std::size_t>(action.role)), action.index}].push_back(action);
-    }
+    auto actions = group_process_actions(fleet_.scenario);
     const auto add_role = [&](history::ProcessRole role,
                               std::span<const std::uint16_t> shard_indices) {
       std::vector<SimulatedHost*> hosts;
@@ -137,26 +131,14 @@ class Simulation {
 
   void run_hosts(Shard& shard, history::TrueTime window_end) {
     try {
-      distribute_arrivals(shard, window_end);
+      shard.arrivals.take_packets(
+          shard.context.network, window_end,
+          [this](emulation::Packet& packet) { get_destination(packet.flow).add_arrival(packet); });
       for (SimulatedHost& host : shard.hosts) {
         host.run_window(window_end);
       }
     } catch (const std::exception& error) {
       shard.error = Error{error.what()};
-    }
-  }
-
-  void distribute_arrivals(Shard& shard, history::TrueTime window_end) {
-    std::size_t count = 0;
-    while (emulation::Packet* packet =
-               shard.context.network.poll_arrival(TimePoint{window_end - Duration{1}})) {
-      if (count == shard.arrivals.size()) {
-        shard.arrivals.push_back(*packet);
-      }
-      // The network gets a packet of the previous window in exchange, and reuses its buffer.
-      emulation::Packet& arrival = shard.arrivals[count++];
-      std::swap(arrival, *packet);
-      get_destination(arrival.flow).add_arrival(arrival);
     }
   }
 

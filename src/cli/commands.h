@@ -38,6 +38,7 @@ void add_events_command(CLI::App& app, int& exit_status);
 void add_reconcile_command(CLI::App& app, int& exit_status);
 void add_exec_command(CLI::App& app, std::span<char*> program_arguments, int& exit_status);
 void add_run_command(CLI::App& app, int& exit_status);
+void add_load_command(CLI::App& app, int& exit_status);
 void add_check_command(CLI::App& app, int& exit_status);
 
 }  // namespace mpdgram::cli

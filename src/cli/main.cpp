@@ -71,6 +71,7 @@ int run_command(std::span<char*> arguments) {
   add_reconcile_command(app, exit_status);
   add_events_command(app, exit_status);
   add_run_command(app, exit_status);
+  add_load_command(app, exit_status);
   add_check_command(app, exit_status);
   add_bench_command(app, exit_status);
 

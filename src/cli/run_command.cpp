@@ -32,7 +32,7 @@ Result<runner::RunPlan> make_plan(RunArguments arguments) {
     arguments.options.state_directory = arguments.options.output_directory / "state";
   }
   const std::filesystem::path& path = arguments.scenario.scenario_path;
-  arguments.scenario.overrides.is_simulated = false;
+  arguments.scenario.overrides.is_simulated = arguments.options.has_daemons;
   return scenario::load_scenario(path, arguments.scenario.overrides)
       .and_then([&](const scenario::Scenario& scenario) {
         return runner::make_run_plan(scenario, path, make_policy(arguments.scenario, scenario),
@@ -64,17 +64,8 @@ int run_scenario(RunArguments arguments) {
 
 void add_process_options(CLI::App& command, runner::RunOptions& options) {
   command
-      .add_option("--robots-per-process", options.robots_per_process,
-                  "Runs up to this many robots in each process")
-      ->check(CLI::Range(std::uint32_t{1}, scenario::kMaxRobotCount).description(""))
-      ->capture_default_str();
-  command
       .add_option("--gateway-workers", options.gateway_worker_count,
                   "Threads of each gateway. Default: gateway_workers, or enough for the traffic")
-      ->check(CLI::Range(1, kMaxWorkerCount).description(""));
-  command
-      .add_option("--emulator-workers", options.emulator_worker_count,
-                  "Threads of each emulator. Default: enough for the traffic")
       ->check(CLI::Range(1, kMaxWorkerCount).description(""));
   command
       .add_option("--output-dir", options.output_directory,
@@ -135,7 +126,17 @@ void add_run_command(CLI::App& app, int& exit_status) {
   CLI::App* command = app.add_subcommand(
       "run", "Run a scenario on real processes and sockets, and check the guarantees");
   add_scenario_options(*command, arguments->scenario);
-  add_process_options(*command, arguments->options);
+  runner::RunOptions& options = arguments->options;
+  command
+      ->add_option("--robots-per-process", options.robots_per_process,
+                   "Runs up to this many robots in each process")
+      ->check(CLI::Range(std::uint32_t{1}, scenario::kMaxRobotCount).description(""))
+      ->capture_default_str();
+  command
+      ->add_option("--emulator-workers", options.emulator_worker_count,
+                   "Threads of each emulator. Default: enough for the traffic")
+      ->check(CLI::Range(1, kMaxWorkerCount).description(""));
+  add_process_options(*command, options);
   add_host_options(*command, *arguments);
   command->footer(R"(Exit status: 0, or 1 for a violation or a failed process, or 2 for bad input.
 
@@ -143,6 +144,28 @@ Examples:
   mpdgram run scenarios/demo.toml --report report.json
   mpdgram run fleet.toml --robots 800 --robots-per-process 50
   mpdgram run fleet.toml --hosts hosts.txt --host-index 3 --output-dir output)");
+  command->callback([arguments, &exit_status] { exit_status = run_scenario(*arguments); });
+}
+
+void add_load_command(CLI::App& app, int& exit_status) {
+  const auto arguments = std::make_shared<RunArguments>();
+  arguments->options.has_daemons = true;
+  CLI::App* command = app.add_subcommand(
+      "load",
+      "Load gateway daemons with a scenario's robots and operators, and check the guarantees");
+  add_scenario_options(*command, arguments->scenario);
+  command
+      ->add_option("--generators", arguments->options.emulator_worker_count,
+                   "Processes for the robots and operators of each robot host. Default: enough for "
+                   "the traffic")
+      ->check(CLI::Range(1, kMaxWorkerCount).description(""));
+  add_process_options(*command, arguments->options);
+  add_host_options(*command, *arguments);
+  command->footer(R"(Exit status: 0, or 1 for a violation or a failed process, or 2 for bad input.
+
+Examples:
+  mpdgram load scenarios/fleet/zone-loss.toml --robots 1200 --report report.json
+  mpdgram load fleet.toml --hosts hosts.txt --host-index 3 --output-dir output)");
   command->callback([arguments, &exit_status] { exit_status = run_scenario(*arguments); });
 }
 

@@ -163,7 +163,7 @@ TEST_P(DrivenDrainTest, StopsWaitingForBarrierWhenOldGatewayCrashes) {
 
 TEST(SimulatedClockTest, ConvertsTimeoutToTrueTimeAtWhichItHasExpired) {
   for (const double drift_ppm : {-500.0, 0.0, 333.3}) {
-    const SimulatedClock clock{{.offset = -60s, .drift_ppm = drift_ppm}};
+    const SimulatedClock clock{{.offset = -60s, .drift_ppm = drift_ppm}, {}};
     const TimePoint timeout = clock.to_local_time(0s) + 100s;
     const history::TrueTime expiry = clock.to_true_time(timeout);
     EXPECT_NEAR(expiry.count(), 100e9 / (1 + (drift_ppm * 1e-6)), 2);

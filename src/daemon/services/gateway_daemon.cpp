@@ -171,8 +171,8 @@ class GatewayDaemon {
 }  // namespace
 
 Result<void> run_gateway(const GatewayServiceConfig& config) {
-  // By default, glibc raises this threshold to the largest freed block. The heap of each thread then
-  // keeps the temporary tables of a reload or a scrape: over 100 MiB with 100,000 keys.
+  // By default, glibc raises this threshold to the largest freed block. The heap of each thread
+  // then keeps the temporary tables of a reload or a scrape: over 100 MiB with 100,000 keys.
   ::mallopt(M_MMAP_THRESHOLD, kMinMappedBlockSize);
   return Supervisor::open(DaemonRole::gateway, config.worker_count)
       .and_then([&](Supervisor supervisor) {

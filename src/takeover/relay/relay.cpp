@@ -119,7 +119,8 @@ void Relay::handle_tick(TimePoint now) {
     }
     std::ranges::sort(unannounced_robots_);
   }
-  for (std::size_t count = 0; !unannounced_robots_.empty() && count < kMaxAnnouncementsPerTick; unannounced_robots_.pop_back()) {
+  for (std::size_t count = 0; !unannounced_robots_.empty() && count < kMaxAnnouncementsPerTick;
+       unannounced_robots_.pop_back()) {
     if (connections_[unannounced_robots_.back()].epoch != 0) {
       announce_readers(unannounced_robots_.back());
       ++count;
@@ -226,9 +227,7 @@ void Relay::announce_readers(PeerId robot) {
   }
 }
 
-RobotConnection& Relay::get_connection(PeerId robot) {
-  return connections_[robot];
-}
+RobotConnection& Relay::get_connection(PeerId robot) { return connections_[robot]; }
 
 OperatorLeg& Relay::get_operator_leg(PeerId peer) {
   return operator_legs_.try_emplace(peer, peer, gateway_, bus_, forwarder_).first->second;
