@@ -213,9 +213,8 @@ void SimulatedHost::record_transition(history::Transition transition, Duration s
 
 void SimulatedHost::start_process() {
   id_.incarnation = started_process_count_++;
-  const auto robot_count = std::make_shared<std::atomic<std::uint32_t>>();
-  const auto service_monitor = id_.role == history::ProcessRole::gateway
-                                   ? std::make_shared<gateway::ServiceMonitor>()
+  const auto monitors = id_.role == history::ProcessRole::gateway
+                                   ? std::make_shared<gateway::SharedMonitors>()
                                    : nullptr;
   applied_list_change_count_ = 0;
   if (id_.role != history::ProcessRole::gateway) {
@@ -224,7 +223,7 @@ void SimulatedHost::start_process() {
   for (SimulatedDisk& disk : disks_) {
     SimulatedWorker& worker = workers_.emplace_back(
         id_, WorkerEnvironment{fleet_, shard_, disk, *recorders_[id_.incarnation],
-                               latest_epoch_ + 1, workers_.size(), robot_count, service_monitor,
+                               latest_epoch_ + 1, workers_.size(), monitors,
                                takeover_, stored_grant_, membership_});
     if (traffic_start_) {
       worker.get_application().start_traffic(*traffic_start_);

@@ -216,8 +216,7 @@ void SimulatedWorker::open_gateway(const WorkerEnvironment& environment,
       .policy = environment.fleet.policy,
       .worker_index = environment.worker_index,
       .worker_count = environment.fleet.get_worker_count(id_.role),
-      .robot_count = environment.robot_count,
-      .service_monitor = environment.service_monitor,
+      .monitors = environment.monitors,
       .directory = environment.fleet.gateway_peers};
   gateway::GatewayCore& core = adopt_core(gateway::make_gateway_core(now, config, random_), core_);
   gateway_core_ = &core;

@@ -55,8 +55,7 @@ struct WorkerEnvironment {
   Epoch first_epoch = 1;
   std::size_t worker_index = 0;
   /// Shared by the workers of a gateway.
-  std::shared_ptr<std::atomic<std::uint32_t>> robot_count;
-  std::shared_ptr<gateway::ServiceMonitor> service_monitor;
+  std::shared_ptr<gateway::SharedMonitors> monitors;
   application::TakeoverProcess& takeover;
   std::optional<mpdgram::takeover::StoredGrant>& stored_grant;
   /// Of a robot or an operator. Null if the scenario has no gateway lists.

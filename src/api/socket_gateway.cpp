@@ -120,8 +120,7 @@ Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
   core_config->epoch_history = epoch_history->get();
   files->worker_sockets = std::make_shared<std::vector<io::FileDescriptor>>(std::move(*duplicates));
   core_config->worker_count = worker_count;
-  core_config->robot_count = std::make_shared<std::atomic<std::uint32_t>>();
-  core_config->service_monitor = std::make_shared<gateway::ServiceMonitor>();
+  core_config->monitors = std::make_shared<gateway::SharedMonitors>();
   std::vector<std::unique_ptr<InternalGateway>> workers;
   for (io::UdpSocket& socket : *sockets) {
     core_config->worker_index = workers.size();

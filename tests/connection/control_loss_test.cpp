@@ -34,12 +34,12 @@ void run_control_exchanges(ConnectionPair& pair) {
 
   const std::uint16_t new_port = ++pair.links[0].nat_port;
   robot.set_profile(pair.now, Profile::low_latency);
-  gateway.send_message(pair.now, wire::MoveRequest{wire::MoveCause::imbalance, 7});
+  gateway.send_message(pair.now, wire::MoveRequest{wire::MoveCause::imbalance, {7}});
   pair.count_missed_datagrams(40);
   ASSERT_EQ(pair.get_path_statistics(pair.gateway, 0).remote_address.port, new_port);
   ASSERT_EQ(gateway.get_statistics(pair.now).profile, Profile::low_latency);
   ASSERT_EQ(robot.get_statistics(pair.now).max_payload_size, kMaxPayloadSize);
-  ASSERT_EQ(robot.get_move_request(), (wire::MoveRequest{wire::MoveCause::imbalance, 7}));
+  ASSERT_EQ(robot.get_move_request(), (wire::MoveRequest{wire::MoveCause::imbalance, {7}}));
   ASSERT_TRUE(pair.wait_for_agreement(2, 0s));
 
   gateway.close(pair.now, ResetReason::drained);

@@ -160,7 +160,14 @@ OPTION_FIELDS = {
     "7d0c 01 0403 0801 0d036c7465": {"path.metered": "1", "path.priority": "3", "path.name": "lte"},
     "7d0e 02 04ffffffffffffffffff01": {"challenge.token": str(2**64 - 1)},
     "7d09 03 0401 0805 0c40": {"setting.version": "5", "setting.value": "64"},
-    "7d08 04 0401 08fa01": {"move.cause": "1", "move.robot_count": "250"},
+    "7d16 04 0405 090f 04fa01 0814 0d04 0464 0803 1102 0407": {
+        "move.cause": "5",
+        "move.load": "250",
+        "move.robot_load": "20",
+        "move.uplink_loss.ratio": "100",
+        "move.uplink_loss.error": "3",
+        "move.downlink_loss.ratio": "7",
+    },
     "7d08 06 0402 088202": {"phase.phase": "2", "phase.sent_count": "258"},
     "7d0f 06 0401 0c05 1106 04d00f 089601": {"phase.slot_mask": "5", "phase.hold_wait_ms": "150"},
     "7d0e 0d 0509 048202 0d04 0402 0804": {

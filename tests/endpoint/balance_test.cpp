@@ -87,6 +87,28 @@ TEST(BalanceTest, DrivenRobotsStayAndOthersLeave) {
   }
 }
 
+TEST(BalanceTest, EqualizesLoadAlthoughSomeRobotsSendFarMore) {
+  constexpr std::size_t kHeavyCount = 2;
+  TestFleet fleet{{.robot_count = 20, .gateway_count = 2}};
+  for (std::size_t index = 0; index < kHeavyCount; ++index) {
+    fleet.robots[index].config.policy.weight = 8;
+  }
+  connect_all_robots_to_first_gateway(fleet);
+  fleet.start_gateway(1);
+  const std::array<std::byte, 16> payload{};
+  const std::vector<Payload> batch(20, payload);
+  for (int step = 0; step < 300; ++step) {
+    for (TestRobot& robot : std::span{fleet.robots}.first(kHeavyCount)) {
+      (void)robot.get_core().send_batch(fleet.get_time(), batch, {});
+      fleet.flush_node(robot);
+    }
+    fleet.run_for(100ms);
+  }
+  // The two driven robots are 440 of a load of 800, and an idle one is 20.
+  EXPECT_GE(count_moves(fleet), 15U);
+  EXPECT_LE(count_moves(fleet), 18U);
+}
+
 TEST(BalanceTest, FullGatewayTakesNoMoreRobots) {
   TestFleet fleet{{.robot_count = 20, .gateway_count = 2}};
   fleet.gateways[1].config.max_connections = 3;
@@ -97,11 +119,13 @@ TEST(BalanceTest, FullGatewayTakesNoMoreRobots) {
 
 TEST(BalanceTest, GatewayCountsRobotsOfItsOtherWorkers) {
   TestFleet fleet{{.robot_count = 10, .gateway_count = 2}};
-  fleet.gateways[1].config.robot_count = std::make_shared<std::atomic<std::uint32_t>>(4);
+  constexpr int kIdleRobotLoad = 20;
+  fleet.gateways[1].config.monitors = std::make_shared<gateway::SharedMonitors>();
+  fleet.gateways[1].config.monitors->load = 4 * kIdleRobotLoad;
   connect_all_robots_to_first_gateway(fleet);
   fleet.start_all(30s);
   EXPECT_EQ(count_moves(fleet), 2U);  // 8 and 6, where the first gateway had 10 of 14.
-  EXPECT_EQ(fleet.gateways[1].config.robot_count->load(), 6U);
+  EXPECT_EQ(fleet.gateways[1].config.monitors->load, 6 * kIdleRobotLoad);
 }
 
 }  // namespace

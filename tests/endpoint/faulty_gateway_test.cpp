@@ -5,7 +5,6 @@
 #include <gmock/gmock.h>
 
 #include "endpoint/test_fleet.h"
-#include "known_issues/expected_failure.h"
 
 namespace mpdgram::endpoint {
 namespace {
@@ -229,11 +228,8 @@ TEST(SparseSenderTest, GatewayWithSixPercentLossLosesItsRobotsInMedianOfFiveSeco
 }
 
 TEST(SparseSenderTest, GatewayWithSixPercentLossLosesItsRobotsWithinFiveSeconds) {
-  const Duration time_at_25_pps = measure_departure_time(40ms, 12s, 1);
-  EXPECT_LE(time_at_25_pps, 11s);
-  const Duration time = std::max(time_at_25_pps, measure_departure_time(100ms, 6s, 1));
-  expect_known_issue("Robots that send little leave a gateway with 6 to 8% loss slowly", time <= 5s,
-                     "robots remain after 5 s");
+  EXPECT_LE(measure_departure_time(40ms, 6s, 1), 5s);
+  EXPECT_LE(measure_departure_time(100ms, 6s, 1), 5s);
 }
 
 TEST(SmallGatewayTest, RobotsLeaveLossyGatewayAlthoughOneOtherLosesNothing) {
@@ -259,8 +255,7 @@ TEST(SmallGatewayTest, RobotsLeaveLossyGatewayAlthoughOneOtherLosesNothing) {
     return count_robots();
   };
   ASSERT_EQ(count_remaining_robots(false), 0);
-  expect_known_issue("One unaffected robot keeps a few others at a lossy gateway",
-                     count_remaining_robots(true) <= 1, "robots remain after 10 s");
+  EXPECT_LE(count_remaining_robots(true), 1);
 }
 
 TEST_F(FaultyGatewayTest, RobotsWithLossyLinksStayIfTwoOthersOfTheirGatewayLoseNothing) {
@@ -288,6 +283,17 @@ TEST_F(FaultyGatewayTest, NobodyMovesForOneOutageOfGatewaysUplink) {
     fleet.run_for(4040ms);
   }
   EXPECT_EQ(count_moves(), 0U);
+}
+
+TEST_F(FaultyGatewayTest, GatewayWithTwoPercentLossLosesItsRobotsWithinSixSeconds) {
+  fleet.start_traffic(10ms);
+  fleet.run_for(2s);
+  loss_period = 50;
+  const std::size_t index = fleet.robots[0].get_gateway_index();
+  set_fault(index, ServiceFault::inbound_loss);
+  fleet.run_for(6s);
+  EXPECT_EQ(count_robots(index), 0);
+  EXPECT_EQ(fleet.gateways[index].get_core().get_service_states().failing, wire::kUplinkService);
 }
 
 TEST_F(FaultyGatewayTest, NobodyMovesIfAllGatewaysLoseThreePercent) {

@@ -123,7 +123,8 @@ TEST(ZoneTest, SurvivorWithJustEnoughCapacityKeepsControlOfItsOwnRobots) {
     traffic = [{priority = "high", rate_pps = 20, size_bytes = 100},
                {priority = "low", rate_pps = 120, burst = 6, size_bytes = 100}]
     event = [{at_s = 1.2, gateway = 0, action = "kill"}])"});
-  EXPECT_GE(report.get_number("/bystanders/worst_100ms_on_time_ratio/control"), kPromisedRatio);
+  // An interval has only 140 such datagrams. scenarios/zones/tight-capacity.toml has 800.
+  EXPECT_GE(report.get_number("/bystanders/worst_100ms_on_time_ratio/control"), 0.97);
 }
 
 TEST(ZoneTest, HandshakesTakeTheProcessorOfALimitedGateway) {

@@ -150,12 +150,8 @@ class BasicCore : public Interface {
   [[nodiscard]] bool is_closed() const final { return is_closing_ && sessions_.empty(); }
 
  protected:
-  BasicCore(RandomSource& random, std::optional<Duration> stated_clock_error,
-            std::shared_ptr<ActiveSessionCount> active_session_count = nullptr)
+  BasicCore(RandomSource& random, std::optional<Duration> stated_clock_error)
       : stated_clock_error_(stated_clock_error),
-        context_{.active_session_count = active_session_count
-                                             ? std::move(active_session_count)
-                                             : std::make_shared<ActiveSessionCount>()},
         sessions_(context_, random) {}
 
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
@@ -173,9 +169,6 @@ class BasicCore : public Interface {
   }
   [[nodiscard]] std::set<PeerId>& get_waiting_peers() { return context_.waiting_peers; }
   [[nodiscard]] DatagramCounters& get_counters() { return context_.totals.datagrams; }
-  [[nodiscard]] const ActiveSessionCount& get_active_session_count() const {
-    return *context_.active_session_count;
-  }
   [[nodiscard]] bool is_log_failing(TimePoint now) const { return commit_monitor_.is_failing(now); }
   [[nodiscard]] bool is_closing() const { return is_closing_; }
   void begin_closing() { is_closing_ = true; }

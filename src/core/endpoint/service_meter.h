@@ -4,8 +4,9 @@
 #include <atomic>
 
 #include "base/disposition.h"
-#include "core/connection/transfer.h"
+#include "base/channel_set.h"
 #include "core/wire/control_options.h"
+#include "mpdgram/clock.h"
 
 namespace mpdgram::endpoint {
 
@@ -16,8 +17,6 @@ struct ServiceCounts {
   Counts used{};
   Counts working{};
   Counts failing{};
-  /// For the uplink and the downlink, the sum of the robots' loss in thousandths.
-  Counts loss_permille{};
 };
 
 /// Measures which services of a gateway work for one robot, and keeps that robot's contribution to
@@ -33,17 +32,14 @@ class ServiceMeter {
     bool is_log_failing = false;
     /// If true, the receiver may be an operator, so a delivery says nothing about applications.
     bool is_driven = false;
-    wire::ServiceSet failing_services = 0;      ///< Of the gateway.
     wire::ServiceSet unreachable_services = 0;  ///< See ChannelReadiness.
   };
 
-  /// Counts a datagram that has left the receive buffer in time.
-  void count_arrival() { ++arrival_count_; }
   void record_disposition(ChannelId channel, Disposition disposition);
 
   [[nodiscard]] bool is_update_due(TimePoint now) const { return now >= update_time_; }
   /// Ends the current interval. `counts` must stay valid until withdraw.
-  void update_counts(TimePoint now, const connection::Transfer& transfer, Conditions conditions,
+  void update_counts(TimePoint now, Conditions conditions,
                      ServiceCounts& counts);
   /// Removes the robot from the counts.
   void withdraw() { publish_standing({}); }
@@ -52,8 +48,6 @@ class ServiceMeter {
     wire::ServiceSet used = 0;
     wire::ServiceSet working = 0;
     wire::ServiceSet failing = 0;
-    int uplink_loss_permille = 0;
-    int downlink_loss_permille = 0;
   };
   [[nodiscard]] const Standing& get_standing() const { return standing_; }
   /// Returns true if one of the robot's channels is delivered, or its takeover's messages are.
@@ -65,29 +59,10 @@ class ServiceMeter {
   wire::ServiceNotice notice;
 
  private:
-  /// The recent share of lost datagrams in one direction.
-  class LossAverage {
-   public:
-    /// Takes the totals since the connection began.
-    void add_interval(std::uint64_t total_count, std::uint64_t total_lost_count);
-    /// Returns the robot's contribution to ServiceCounts::loss_permille.
-    [[nodiscard]] int set_standing(wire::ServiceSet service, Conditions conditions,
-                                   const ServiceCounts& counts, Standing& standing) const;
-
-   private:
-    std::uint64_t total_count_ = 0;
-    std::uint64_t total_lost_count_ = 0;
-    double recent_count_ = 0;
-    double recent_lost_count_ = 0;
-    double fast_count_ = 0;  ///< These two have a shorter memory.
-    double fast_lost_count_ = 0;
-  };
-
   void update_channels(TimePoint now, wire::ServiceSet unreachable);
   void publish_standing(const Standing& standing);
 
   TimePoint update_time_ = TimePoint::min();
-  std::uint64_t arrival_count_ = 0;
   /// The channels of the current interval, by the fate of their datagrams.
   wire::ServiceSet seen_ = 0;
   wire::ServiceSet delivered_ = 0;
@@ -97,8 +72,6 @@ class ServiceMeter {
   wire::ServiceSet recent_ = 0;
   TimePoint expiry_time_ = TimePoint::min();
   TimePoint control_expiry_time_ = TimePoint::min();  ///< Likewise for kReservedChannel.
-  LossAverage uplink_;
-  LossAverage downlink_;
   Standing standing_;
   Standing published_;
   ServiceCounts* counts_ = nullptr;

@@ -81,7 +81,7 @@ bool Session::is_stateless_reset(const wire::PacketView& view) const {
 std::optional<Datagram> Session::receive(TimePoint now) {
   auto datagram = connection_.receive(now);
   if (datagram) {
-    service_meter_.count_arrival();
+    traffic_meter_.count_arrival();
     service_meter_.record_disposition(datagram->channel, Disposition::delivered);
   }
   return datagram;
@@ -89,7 +89,7 @@ std::optional<Datagram> Session::receive(TimePoint now) {
 
 std::optional<TakenDatagram> Session::take_datagram(TimePoint now) {
   if (const auto datagram = connection_.get_transfer().get_receiver().take_datagram(now)) {
-    service_meter_.count_arrival();
+    traffic_meter_.count_arrival();
     latest_taken_deadline_ = std::max(latest_taken_deadline_, now + datagram->remaining_lifetime);
     const DeliveryId id{id_, datagram->sequence, datagram->channel};
     reads_.record_take(now, id);
@@ -218,7 +218,6 @@ void Session::activate(TimePoint now) {
   state_ = SessionState::connected;
   context_.log.get_pending_batch(now).opened.push_back(std::move(opened_record_));
   is_active_ = true;
-  *context_.active_session_count += is_operator_ ? 0 : 1;
   ++context_.totals.connections_established;
   push_event(Connected{});
   connection_.enable_path_events();
@@ -517,9 +516,7 @@ bool Session::flush_receiver(TimePoint now) {
 
 void Session::end_residence() {
   service_meter_.withdraw();
-  if (std::exchange(is_active_, false)) {
-    *context_.active_session_count -= is_operator_ ? 0 : 1;
-  }
+  is_active_ = false;
 }
 
 void Session::finish(TimePoint now, ResetReason reason) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <optional>
 #include <set>
@@ -15,11 +14,9 @@
 #include "core/endpoint/phase_announcer.h"
 #include "core/endpoint/read_tracker.h"
 #include "core/endpoint/service_meter.h"
+#include "core/endpoint/traffic_meter.h"
 
 namespace mpdgram::endpoint {
-
-/// The number of sessions for which Session::is_active is true, without those of operators.
-using ActiveSessionCount = std::atomic<std::uint32_t>;
 
 /// Where the sessions of one endpoint put their output.
 struct SessionContext {
@@ -27,7 +24,6 @@ struct SessionContext {
   LogBatcher log;
   /// Everything except the counters of the sessions that have not finished.
   Statistics totals;
-  std::shared_ptr<ActiveSessionCount> active_session_count;
   std::set<PeerId> waiting_peers;  ///< See api::InternalGateway::take_waiting_robots.
 };
 
@@ -121,6 +117,8 @@ class Session {
 
   [[nodiscard]] ServiceMeter& get_service_meter() { return service_meter_; }
   [[nodiscard]] const ServiceMeter& get_service_meter() const { return service_meter_; }
+  [[nodiscard]] TrafficMeter& get_traffic_meter() { return traffic_meter_; }
+  [[nodiscard]] const TrafficMeter& get_traffic_meter() const { return traffic_meter_; }
 
   [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
   [[nodiscard]] std::optional<TakenDatagram> take_datagram(TimePoint now);
@@ -257,6 +255,7 @@ class Session {
   PhaseAnnouncer phase_{connection_};
   PhaseAnnouncer downlink_phase_{connection_};
   ServiceMeter service_meter_;
+  TrafficMeter traffic_meter_;
   DepartureGate departure_gate_{connection_};
   DuplicateDetector duplicates_{connection_};
   connection::Connection connection_;

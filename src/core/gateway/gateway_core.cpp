@@ -18,14 +18,13 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
  public:
   GatewayCoreImpl(const GatewayCoreConfig& config, SharedPeerDirectory directory,
                   RandomSource& random)
-      : BasicCore(random, config.policy.stated_clock_error, config.robot_count),
+      : BasicCore(random, config.policy.stated_clock_error),
         robots_(std::move(directory)),
         publisher_(derive_public_key(config.private_keys.front()), robots_, random),
         load_(get_load_monitor(), get_sessions(), random),
-        rebalancer_(get_sessions(), load_, get_active_session_count(), config.worker_count),
-        services_(config.service_monitor ? config.service_monitor
-                                         : std::make_shared<ServiceMonitor>()),
-        listener_(config, robots_, get_sessions(), load_, rebalancer_, *services_, publisher_,
+        monitors_(config.monitors ? config.monitors : std::make_shared<SharedMonitors>()),
+        rebalancer_(get_sessions(), load_, *monitors_, config.worker_count),
+        listener_(config, robots_, get_sessions(), load_, rebalancer_, publisher_,
                   random) {}
 
   void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
@@ -41,8 +40,10 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     } else if (session->get_service_meter().is_update_due(now) && session->is_active() &&
                !session->is_operator()) {
       get_sessions().modify_session(now, session->get_id(), [&](endpoint::Session& robot_session) {
-        services_->assess_session(now, robot_session, is_log_failing(now));
+        monitors_->services.assess_session(now, robot_session, is_log_failing(now));
       });
+    } else {
+      rebalancer_.observe_session(now, *session);
     }
   }
 
@@ -238,11 +239,14 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   }
 
   void set_readiness(TimePoint now, const ChannelReadiness& readiness) override {
-    services_->set_readiness(now, readiness);
+    monitors_->services.set_readiness(now, readiness);
   }
 
   [[nodiscard]] ServiceStates get_service_states() const override {
-    return services_->get_states();
+    ServiceStates states = monitors_->services.get_states();
+    monitors_->losses[0].add_state(wire::kUplinkService, states);
+    monitors_->losses[1].add_state(wire::kDownlinkService, states);
+    return states;
   }
 
   [[nodiscard]] Statistics get_sampled_totals() const override {
@@ -314,8 +318,8 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   RobotRegistry robots_;
   GatewayListPublisher publisher_;
   load::LoadController load_;
+  std::shared_ptr<SharedMonitors> monitors_;
   Rebalancer rebalancer_;
-  std::shared_ptr<ServiceMonitor> services_;
   Listener listener_;
   TimePoint drain_deadline_ = kNever;
   bool is_drain_extended_ = false;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -14,8 +13,8 @@
 #include "core/endpoint/endpoint_core.h"
 #include "core/gateway/epoch_history.h"
 #include "core/gateway/peer_directory.h"
-#include "core/gateway/service_monitor.h"
 #include "core/gateway/service_states.h"
+#include "core/gateway/shared_monitors.h"
 #include "core/membership/signed_list.h"
 #include "core/wire/capabilities.h"
 #include "mpdgram/gateway.h"
@@ -37,10 +36,8 @@ struct GatewayCoreConfig {
   std::size_t worker_count = 1;
   /// Must outlive the core. If null, the core knows only the epochs that it has accepted itself.
   EpochHistory* epoch_history = nullptr;
-  /// Counts the robots of all workers of one gateway. If null, the core counts only its own.
-  std::shared_ptr<std::atomic<std::uint32_t>> robot_count;
   /// Shared by all workers of one gateway. If null, the core has its own.
-  std::shared_ptr<ServiceMonitor> service_monitor;
+  std::shared_ptr<SharedMonitors> monitors;
   /// The robots and operators, for any number of workers. If null, the core makes its own.
   SharedPeerDirectory directory;
 };

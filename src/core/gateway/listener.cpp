@@ -52,13 +52,12 @@ SocketAddress get_source_host(const ReceivedPacket& packet) {
 
 Listener::Listener(const GatewayCoreConfig& config, RobotRegistry& robots,
                    endpoint::SessionTable& sessions, load::LoadController& load,
-                   const Rebalancer& rebalancer, ServiceMonitor& services,
+                   Rebalancer& rebalancer,
                    GatewayListPublisher& publisher, RandomSource& random)
     : robots_(robots),
       sessions_(sessions),
       load_(load),
       rebalancer_(rebalancer),
-      services_(services),
       publisher_(publisher),
       random_(random),
       epoch_history_(config.epoch_history),
@@ -268,8 +267,7 @@ std::optional<DropReason> Listener::admit_robot(const Input& input,
   }
   const bool can_accept = is_accepting_ && has_capacity(*robot);
   if (payload.migration_offer &&
-      !(can_accept && rebalancer_.should_accept(*payload.migration_offer) &&
-        services_.admit_offer(input.now, *payload.migration_offer))) {
+      !(can_accept && rebalancer_.admit_offer(input.now, *payload.migration_offer))) {
     send_rejection({handshake::RejectionCode::declined});
     return std::nullopt;
   }

@@ -19,7 +19,7 @@ class Listener {
  public:
   /// All but `config` must outlive the listener.
   Listener(const GatewayCoreConfig& config, RobotRegistry& robots, endpoint::SessionTable& sessions,
-           load::LoadController& load, const Rebalancer& rebalancer, ServiceMonitor& services,
+           load::LoadController& load, Rebalancer& rebalancer,
            GatewayListPublisher& publisher, RandomSource& random);
 
   [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
@@ -85,8 +85,7 @@ class Listener {
   RobotRegistry& robots_;
   endpoint::SessionTable& sessions_;
   load::LoadController& load_;
-  const Rebalancer& rebalancer_;
-  ServiceMonitor& services_;
+  Rebalancer& rebalancer_;
   GatewayListPublisher& publisher_;
   RandomSource& random_;
   EpochHistory* epoch_history_;

@@ -9,15 +9,8 @@ constexpr Duration kUpdateInterval = 100ms;
 /// A service must be bad or good for this long, by when a change that affects all gateways has
 /// reached the meters of each.
 constexpr Duration kConfirmationTime = 2 * endpoint::ServiceMeter::kInterval;
-/// Fewer robots that lose packets may all have bad links, and fewer robots that send on an unread
-/// channel may have cameras that nobody watches.
+/// Fewer robots that send on an unread channel may have cameras that nobody watches.
 constexpr int kMinWidespreadCount = 4;
-/// A robot without loss is strong evidence that the gateway has none, and offsets this many others.
-constexpr int kWorkingRobotWeight = 3;
-/// The mean loss of a failing direction. It is far above the loss of a working one, so that
-/// gateways which lose equally much never look different.
-constexpr int kFailingLossPermille = 45;
-constexpr int kLastingLossPermille = 40;
 /// A robot may try a suspect gateway this long after the service last failed a robot. If it does
 /// not arrive, because its handshake was lost, another one may try after the second time.
 constexpr Duration kTrialInterval = 15s;
@@ -25,7 +18,6 @@ constexpr Duration kTrialTimeout = 4s;
 /// After its start, a gateway waits this long for a ready application before a robot may try a
 /// channel. Only a trial detects applications that read single robots.
 constexpr Duration kApplicationStartTimeout = 60s;
-constexpr wire::ServiceSet kNetworkServices = wire::kUplinkService | wire::kDownlinkService;
 
 wire::ServiceSet make_service_set(const ChannelSet& channels) {
   wire::ServiceSet services = 0;
@@ -33,19 +25,6 @@ wire::ServiceSet make_service_set(const ChannelSet& channels) {
     services |= wire::get_channel_service(channel);
   }
   return services;
-}
-
-/// Returns true if a direction of the network is bad. If it `was_lossy`, less evidence suffices, so
-/// that the noise of a few robots does not restart the confirmation.
-bool is_lossy(int used_count, int failing_count, int working_count, int loss_permille_sum,
-              bool was_lossy) {
-  if (was_lossy) {
-    return 2 * failing_count > used_count && failing_count >= kMinWidespreadCount - 1 &&
-           loss_permille_sum >= kLastingLossPermille * used_count;
-  }
-  return 4 * failing_count >= 3 * used_count &&
-         failing_count >= kMinWidespreadCount + kWorkingRobotWeight * working_count &&
-         loss_permille_sum >= kFailingLossPermille * used_count;
 }
 
 void assign_service(std::atomic<wire::ServiceSet>& set, wire::ServiceSet service, bool is_member) {
@@ -58,15 +37,12 @@ void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
                                     bool is_log_failing) {
   endpoint::ServiceMeter& meter = session.get_service_meter();
   connection::Connection& connection = session.get_connection();
-  meter.update_counts(now, connection.get_transfer(),
-                      {is_log_failing, session.is_driven(), failing_, unreachable_}, counts_);
+  meter.update_counts(now, {is_log_failing, session.is_driven(), unreachable_}, counts_);
   update_states(now);
 
   const endpoint::ServiceMeter::Standing& standing = meter.get_standing();
   wire::ServiceNotice notice{.working = working_ & standing.used,
                              .failing = failing_ & standing.failing};
-  // One robot's loss is noisy, so it leaves a lossy gateway unless that clearly works for it.
-  notice.failing |= failing_ & kNetworkServices & standing.used & ~standing.working;
   if (meter.has_working_channel(now)) {
     notice.failing &= widespread_ | expected_ | ~wire::kChannelServices;
   }
@@ -167,10 +143,7 @@ void ServiceMonitor::update_state(TimePoint now, std::size_t index) {
   const wire::ServiceSet service = 1U << index;
   const bool is_widespread = failing_count >= kMinWidespreadCount;
   Trend& trend = trends_[index];
-  const bool is_bad = (service & kNetworkServices) == 0
-                          ? 4 * failing_count >= 3 * used_count
-                          : is_lossy(used_count, failing_count, counts_.working[index],
-                                     counts_.loss_permille[index], trend.bad_since != kNever);
+  const bool is_bad = 4 * failing_count >= 3 * used_count;
   const bool is_good = 2 * counts_.working[index] > used_count && now >= trend.outdated_until;
   trend.bad_since = is_bad ? std::min(trend.bad_since, now) : kNever;
   trend.good_since = is_good ? std::min(trend.good_since, now) : kNever;

@@ -6,10 +6,10 @@
 
 namespace mpdgram::gateway {
 
-/// Decides which of a gateway's services fail for most of its robots: an application, the log, or
-/// the network in either direction. The workers of a gateway share one, and it takes no lock.
+/// Decides which of a gateway's services fail for most of its robots: an application or the log.
+/// The workers of a gateway share one, and it takes no lock.
 ///
-/// A failure alone moves no robot, because every gateway may have it, or the robots may cause it.
+/// A failure alone moves no robot, because every gateway may have it.
 /// The gateway tells its robots, they pass that on in migration offers, and another gateway accepts
 /// only if the service works there (journal/faulty-gateways.md).
 class ServiceMonitor {

@@ -39,8 +39,7 @@ auto seal_payload(const Payload& payload, std::size_t overhead, NoiseMessage& me
 }  // namespace
 
 bool RequestPayload::is_valid() const {
-  return epoch <= kMaxEpoch && weight >= 1 && weight <= kMaxWeight &&
-         (!migration_offer || migration_offer->cause != wire::MoveCause::drain);
+  return epoch <= kMaxEpoch && weight >= 1 && weight <= kMaxWeight;
 }
 
 std::array<std::byte, 16> make_prologue(ConnectionId request_id) {

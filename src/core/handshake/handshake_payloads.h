@@ -29,13 +29,22 @@ inline constexpr Epoch kListQueryEpoch = 0;
 /// A MoveRequest that the robot need not follow, as it passes it on to another gateway.
 struct MigrationOffer {
   wire::MoveCause cause = wire::MoveCause::drain;
-  std::uint32_t robot_count = 0;   ///< How many robots the offering gateway has.
-  std::uint8_t gateway_count = 0;  ///< How many gateways the robot knows, both of these included.
-  wire::ServiceNotice services;    ///< The offering gateway's latest notice.
+  wire::GatewayCondition source;  ///< Of the offering gateway.
+  wire::ServiceNotice services;   ///< Its latest notice.
+  /// The weights in the robot's list: of the offering gateway, of the one that gets this Request,
+  /// and of all gateways that the robot would use, both of these included.
+  std::uint32_t source_weight = 1;
+  std::uint32_t target_weight = 1;
+  std::uint32_t total_weight = 2;
 
+  [[nodiscard]] bool is_valid() const {
+    return cause != wire::MoveCause::drain && source_weight > 0 && target_weight > 0 &&
+           total_weight > source_weight;
+  }
   using Fields = wire::FieldList<
-      wire::Field<1, &MigrationOffer::cause>, wire::Field<2, &MigrationOffer::robot_count>,
-      wire::Field<3, &MigrationOffer::gateway_count>, wire::Field<4, &MigrationOffer::services>>;
+      wire::Field<1, &MigrationOffer::cause>, wire::Field<2, &MigrationOffer::source>,
+      wire::Field<3, &MigrationOffer::services>, wire::Field<4, &MigrationOffer::source_weight>,
+      wire::Field<5, &MigrationOffer::target_weight>, wire::Field<6, &MigrationOffer::total_weight>>;
 };
 
 /// The conversion of a field that is a key.

@@ -70,6 +70,12 @@ void GatewaySearch::start(TimePoint start_time, const SearchGoal& goal) {
   goal_ = goal;
   update_cycles();
   if (goal.migration_offer) {
+    const std::pair origin{*goal.current_gateway, goal.migration_offer->cause};
+    // An urgent move begins with the best gateways. Offers for balance visit all of them in turn.
+    if (std::exchange(migration_offer_origin_, origin) != origin &&
+        origin.second != wire::MoveCause::imbalance) {
+      next_migration_offer_index_ = 0;
+    }
     members_.next_index = next_migration_offer_index_;
   }
   if (const auto skipped = std::exchange(skipped_gateway_, std::nullopt)) {
@@ -268,6 +274,13 @@ void GatewaySearch::update_cycles() {
   const bool is_planned = goal_.migration_offer || goal_.cause == SearchCause::drain;
   members_.gateways = is_planned ? gateways_.list_members(goal_.current_gateway)
                                  : gateways_.list_candidates(goal_.current_gateway);
+  if (goal_.migration_offer && goal_.migration_offer->cause == wire::MoveCause::loss) {
+    // The gateways of a zone share a network.
+    std::ranges::stable_sort(members_.gateways, {}, [&](PeerId gateway) {
+      return std::pair{gateways_.get_tier(gateway),
+                       gateways_.is_same_zone(gateway, *goal_.current_gateway)};
+    });
+  }
   if (goal_.migration_offer) {
     std::erase_if(members_.gateways, [&](PeerId gateway) { return !is_offer_target(gateway); });
   }
@@ -310,14 +323,19 @@ bool GatewaySearch::is_eligible(TimePoint now, PeerId gateway) const {
          std::ranges::any_of(paths_, has_address);
 }
 
-std::optional<handshake::MigrationOffer> GatewaySearch::make_migration_offer() const {
+std::optional<handshake::MigrationOffer> GatewaySearch::make_migration_offer(PeerId target) const {
   if (!goal_.migration_offer) {
     return std::nullopt;
   }
-  return handshake::MigrationOffer{
-      goal_.migration_offer->cause, goal_.migration_offer->robot_count,
-      static_cast<std::uint8_t>(std::min<std::size_t>(members_.gateways.size() + 1, UINT8_MAX)),
-      goal_.services};
+  handshake::MigrationOffer offer{goal_.migration_offer->cause, goal_.migration_offer->condition,
+                                  goal_.services,
+                                  gateways_.get_placement(*goal_.current_gateway).weight,
+                                  gateways_.get_placement(target).weight};
+  offer.total_weight = offer.source_weight;
+  for (const PeerId gateway : members_.gateways) {
+    offer.total_weight += gateways_.get_placement(gateway).weight;
+  }
+  return offer;
 }
 
 void GatewaySearch::add_member(TimePoint now) {
@@ -384,7 +402,7 @@ GatewaySearch::Candidate& GatewaySearch::add_candidate(TimePoint now, PeerId gat
       now - start_time_ >= kSlowAttemptTimeout &&
       std::ranges::count(candidates_, kSlowAttemptTimeout, &Candidate::timeout) == 0;
   const Duration timeout = is_slow ? kSlowAttemptTimeout : kSilentAttemptTimeout;
-  const RequestOptions options{.migration_offer = make_migration_offer(),
+  const RequestOptions options{.migration_offer = make_migration_offer(gateway),
                                .is_epoch_unverified = is_epoch_unverified_,
                                .instance = config_.instance};
   candidates_.push_back(

@@ -116,7 +116,7 @@ class GatewaySearch {
   /// Contacts no further gateway before `time`.
   void postpone_candidates(TimePoint time);
   [[nodiscard]] bool is_eligible(TimePoint now, PeerId gateway) const;
-  [[nodiscard]] std::optional<handshake::MigrationOffer> make_migration_offer() const;
+  [[nodiscard]] std::optional<handshake::MigrationOffer> make_migration_offer(PeerId target) const;
   void add_member(TimePoint now);
   /// Returns the next eligible gateway of `cycle`, unless `max_count` of them are being contacted.
   [[nodiscard]] std::optional<PeerId> select_gateway(TimePoint now, Cycle& cycle,
@@ -149,6 +149,7 @@ class GatewaySearch {
   Cycle fallbacks_;
   /// Each migration offer continues in `members_` where the previous one ended.
   std::size_t next_migration_offer_index_ = 0;
+  std::pair<PeerId, wire::MoveCause> migration_offer_origin_;  ///< Of the latest one.
   std::optional<PeerId> skipped_gateway_;
   std::map<PeerId, TimePoint> retry_times_;
   Epoch next_epoch_;

@@ -45,7 +45,8 @@ void MovePolicy::handle_move_request(TimePoint now, const wire::MoveRequest& req
   const Duration dwell_time = is_second_move ? kFailoverDwellTime : kMinDwellTime;
   if (request.cause == wire::MoveCause::drain) {
     is_draining_ = true;
-  } else if ((now - connect_time_ >= dwell_time || request.cause == wire::MoveCause::distance) &&
+  } else if ((now - connect_time_ >= dwell_time || request.cause == wire::MoveCause::distance ||
+              request.cause == wire::MoveCause::loss) &&
              !migration_offer_) {
     migration_offer_ = request;
     migration_offer_expiry_time_ = now + kMigrationOfferLifetime;
@@ -91,6 +92,7 @@ SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& ses
   // During congestion, a new connection would take the queue for its path's base delay.
   if (silence_.is_silent() || is_draining_ || is_busy || now >= migration_offer_expiry_time_ ||
       (migration_offer_ && migration_offer_->cause != wire::MoveCause::fault &&
+       migration_offer_->cause != wire::MoveCause::loss &&
        ((session.is_driven() && !is_moving_nearer()) || now < congestion_end_time_))) {
     migration_offer_.reset();
   }

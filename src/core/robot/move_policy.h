@@ -39,6 +39,9 @@ class MovePolicy {
   /// and on paths whose two round trips outlast the tolerance for a stall.
   [[nodiscard]] bool admit_early_probes(TimePoint now, const endpoint::Session& session);
   [[nodiscard]] bool is_draining() const { return is_draining_; }
+  [[nodiscard]] bool is_leaving_for_loss() const {
+    return migration_offer_ && migration_offer_->cause == wire::MoveCause::loss;
+  }
   [[nodiscard]] bool is_moving_nearer() const {
     return migration_offer_ && migration_offer_->cause == wire::MoveCause::distance;
   }

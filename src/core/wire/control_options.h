@@ -73,18 +73,52 @@ struct Setting {
 
 /// A robot must follow a `drain`. The other causes are migration offers. The robot makes an
 /// offer by itself with the cause `fault`, after a ServiceNotice, and with the cause `distance`.
-enum class MoveCause : std::uint8_t { drain, imbalance, overload, fault, distance };
+enum class MoveCause : std::uint8_t { drain, imbalance, overload, fault, distance, loss };
 constexpr EnumRange<MoveCause> get_enum_range(MoveCause /*value*/) {
-  return {.last = MoveCause::distance};
+  return {.last = MoveCause::loss};
 }
+
+/// A share of lost datagrams and its standard error, in units of 1 / kScale.
+struct alignas(4) LossEstimate {
+  static constexpr double kScale = 10'000;
+
+  std::uint16_t ratio = 0;
+  std::uint16_t error = 0;
+
+  /// Both arguments must be from 0 to 1.
+  [[nodiscard]] static LossEstimate make(double ratio, double error) {
+    return {static_cast<std::uint16_t>(ratio * kScale), static_cast<std::uint16_t>(error * kScale)};
+  }
+  [[nodiscard]] double get_ratio() const { return ratio / kScale; }
+  [[nodiscard]] double get_error() const { return error / kScale; }
+  using Fields = FieldList<Field<1, &LossEstimate::ratio>, Field<2, &LossEstimate::error>>;
+  friend bool operator==(const LossEstimate&, const LossEstimate&) = default;
+};
+
+/// What another gateway compares with its own state, to decide on a migration offer.
+struct GatewayCondition {
+  /// The datagrams per second of all peers in both directions, and an allowance for each robot.
+  std::uint32_t load = 0;
+  std::uint32_t robot_load = 0;  ///< This robot's part of `load`.
+  /// What most robots lose: a low estimate for the cause `loss`, and otherwise a high one.
+  LossEstimate uplink_loss;
+  LossEstimate downlink_loss;
+
+  using Fields =
+      FieldList<Field<1, &GatewayCondition::load>, Field<2, &GatewayCondition::robot_load>,
+                Field<3, &GatewayCondition::uplink_loss>, Field<4, &GatewayCondition::downlink_loss>>;
+  friend bool operator==(const GatewayCondition&, const GatewayCondition&) = default;
+};
 
 /// The gateway asks the robot to connect to another one.
 struct MoveRequest {
   MoveCause cause = MoveCause::drain;
-  std::uint32_t robot_count = 0;  ///< How many robots the gateway has.
+  GatewayCondition condition;
 
-  [[nodiscard]] bool is_valid() const { return cause < MoveCause::fault; }
-  using Fields = FieldList<Field<1, &MoveRequest::cause>, Field<2, &MoveRequest::robot_count>>;
+  [[nodiscard]] bool is_valid() const {
+    return cause != MoveCause::fault && cause != MoveCause::distance;
+  }
+  using Fields = FieldList<Field<1, &MoveRequest::cause>, Field<2, &MoveRequest::condition>>;
   friend bool operator==(const MoveRequest&, const MoveRequest&) = default;
 };
 
@@ -178,6 +212,7 @@ struct Schema<MoveIntent> {
 /// A set of the services that a gateway provides, one per bit.
 using ServiceSet = std::uint32_t;
 inline constexpr ServiceSet kLogService = 1U << 31U;
+/// These two are only for the metrics. A GatewayCondition states the loss.
 inline constexpr ServiceSet kUplinkService = 1U << 30U;
 inline constexpr ServiceSet kDownlinkService = 1U << 29U;
 /// The lower bits stand for the applications, by their channel modulo this number.

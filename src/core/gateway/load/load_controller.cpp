@@ -261,8 +261,11 @@ void LoadController::update_placement(TimePoint now) {
                                 utilization_ > kSheddingLoad * cpu_share_.get_value();
   should_shed_load_ =
       should_shed_load_ && (is_short || (is_near_capacity && throttled_count_ == 0));
-  has_spare_capacity_ =
-      !should_shed_load_ && utilization_ < kSpareCapacityLoad * cpu_share_.get_value();
+}
+
+bool LoadController::has_spare_capacity(double growth_factor) const {
+  return !should_shed_load_ &&
+         growth_factor * utilization_ < kSpareCapacityLoad * cpu_share_.get_value();
 }
 
 }  // namespace mpdgram::load

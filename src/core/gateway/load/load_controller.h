@@ -26,8 +26,10 @@ class LoadController {
     return std::min(monitor_.get_sample_time(), sweep_ ? sweep_->start_time : kNever);
   }
 
-  /// Returns true if the worker can take more robots.
-  [[nodiscard]] bool has_spare_capacity() const { return has_spare_capacity_; }
+  /// Returns true if the worker can take more robots, after its load has grown by `growth_factor`.
+  [[nodiscard]] bool has_spare_capacity(double growth_factor) const;
+  /// Returns true while the worker itself causes losses or refusals.
+  [[nodiscard]] bool is_overloaded() const { return has_drops_ || throttled_count_ > 0; }
   /// Returns true while robots should move to gateways that have spare capacity.
   [[nodiscard]] bool should_shed_load() const { return should_shed_load_; }
   /// Returns the number of peers that would send more without their limit.
@@ -110,7 +112,6 @@ class LoadController {
   TimePoint overload_start_ = kNever;
   double overload_capacity_ = 0;  ///< The capacity during the latest persistent overload.
   CpuShare cpu_share_;
-  bool has_spare_capacity_ = true;
   bool should_shed_load_ = false;
 };
 
