@@ -50,6 +50,7 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
           takeover, input.lifecycle, input.scenario, input.clock_error, input.is_simulated));
       analysis.takeovers.add_robot(takeover, input.lifecycle, input.scenario);
       analysis.bystanders.add_robot(takeover, traffic_start);
+      analysis.balance.add_robot(takeover, input.scenario, traffic_start + input.scenario.duration);
       for (const auto& [sender, datagrams] : takeover.senders) {
         measure_outcome_delays(input, sender, datagrams, analysis.max_outcome_delay);
       }
@@ -71,7 +72,7 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
     analysis.robots.push_back(
         measure_traffic(input.scenario, *history, promise, traffic_start, analysis.totals));
     analysis.bystanders.add_robot(*history, traffic_start);
-    analysis.balance.add_robot(*history, input.lifecycle, traffic_start + input.scenario.duration);
+    analysis.balance.add_robot(*history, input.lifecycle, input.scenario, traffic_start + input.scenario.duration);
   }
   return analysis;
 }
@@ -150,10 +151,11 @@ Result<Analysis> analyze_history(const scenario::Scenario& scenario,
   const std::size_t thread_count =
       options.thread_count > 0 ? options.thread_count : std::thread::hardware_concurrency();
   return analyze_fleet(input, thread_count).map([&](RobotAnalysis fleet) {
-    const double imbalance = fleet.balance.compute_imbalance(
-        lifecycle, scenario.gateway_count, *lifecycle.get_traffic_start() + scenario.duration);
+    const history::TrueTime end_time = *lifecycle.get_traffic_start() + scenario.duration;
+    const double imbalance = fleet.balance.compute_imbalance(lifecycle, scenario.gateway_count, end_time);
+    const double load_imbalance = fleet.balance.compute_load_imbalance(lifecycle, scenario, end_time);
     return Analysis{std::move(fleet), sum_statistics(input), lifecycle.get_crashed_processes(),
-                    imbalance};
+                    imbalance, load_imbalance};
   });
 }
 

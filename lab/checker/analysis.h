@@ -44,6 +44,7 @@ struct Analysis {
   SampledStatistics statistics;
   std::vector<history::ProcessId> crashed_processes;
   double gateway_imbalance = 1;
+  double gateway_load_imbalance = 1;
 };
 
 [[nodiscard]] Result<Analysis> analyze_history(const scenario::Scenario& scenario,

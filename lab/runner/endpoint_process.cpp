@@ -9,6 +9,7 @@
 #include "lab/runner/gateway_daemon.h"
 #include "lab/runner/generator_process.h"
 #include "lab/scenario/timeline.h"
+#include "lab/simulator/simulated_host.h"
 
 namespace mpdgram::runner {
 namespace {
@@ -46,13 +47,32 @@ io::Clock make_endpoint_clock(const scenario::Scenario& scenario, history::Proce
       .offset = error.offset, .drift_ppm = error.drift_ppm, .drift_origin = io::read_host_time()};
 }
 
+std::vector<PublicKey> list_authorities(const scenario::Scenario& scenario) {
+  if (scenario.list_changes.empty()) {
+    return {};
+  }
+  return {crypto::derive_verifying_key(simulator::make_authority_key(false))};
+}
+
+/// Returns the list of `change`, with the addresses that the robots are configured with.
+membership::SignedList make_signed_list(const HostContext& host,
+                                        const scenario::ListChange& change) {
+  membership::GatewayList list = make_gateway_list(host.fleet, change);
+  for (std::size_t index = 0; index < list.entries.size(); ++index) {
+    list.entries[index].gateway.address =
+        to_string(host.plan.gateway_addresses[change.members[index]]);
+  }
+  return get_or_throw(membership::sign_list(list, simulator::make_authority_key(false)));
+}
+
 RobotConfig make_robot_config(const HostContext& host, history::ProcessId robot) {
   const RunPlan& plan = host.plan;
   const scenario::Scenario& scenario = plan.scenario;
   RobotConfig config{
       .private_key = application::derive_test_key(scenario.seed, robot.role, robot.index),
       .state_directory = host.get_state_directory(robot),
-      .policy = plan.policy};
+      .policy = plan.policy,
+      .authorities = list_authorities(scenario)};
   for (std::size_t index = 0; index < scenario.gateway_count; ++index) {
     config.gateways.push_back(
         {host.fleet.gateways[index].public_key, to_string(plan.gateway_addresses[index])});
@@ -80,7 +100,8 @@ GatewayConfig make_gateway_config(const HostContext& host, history::ProcessId ga
       .state_directory = host.get_state_directory(gateway),
       .listen = to_string(plan.get_listen_address(plan.gateway_addresses[gateway.index])),
       .robots = host.fleet.robots,
-      .policy = plan.policy};
+      .policy = plan.policy,
+      .authorities = list_authorities(plan.scenario)};
 }
 
 template <typename EndpointType, typename ApplicationFactory>
@@ -110,6 +131,12 @@ void run_gateway(const HostContext& host, history::ProcessId process) {
   auto workers = get_or_throw(api::open_socket_gateways(
       make_gateway_config(host, process), host.plan.options.gateway_worker_count,
       make_endpoint_clock(host.plan.scenario, process)));
+  // The only list of such a run is the one that labels the zones.
+  for (const scenario::ListChange& change : host.plan.scenario.list_changes) {
+    for (const auto& worker : workers) {
+      get_or_throw(worker->publish_gateway_list(make_signed_list(host, change)));
+    }
+  }
   const auto run_worker = [&](std::size_t index) {
     ApplicationLoop loop{host.status};
     loop.add_application(host_application(host, process, index, std::move(workers[index]),

@@ -183,11 +183,13 @@ PathSpec read_path(TableReader& table, LoadContext& context, const Scenario& sce
 }
 
 Zone read_zone(TableReader& table, const Scenario& scenario) {
+  constexpr std::uint32_t kMaxZoneWeight = 1000;
   Zone zone{.name = read_name(table, scenario.zones),
             .region = table.read_string("region").value_or(""),
             .gateways = table.require_value(
                 "gateways", table.read_index_range("gateways", scenario.gateway_count)),
-            .delay = table.read_duration("delay_ms", kDelayLimitsMs).value_or(Duration{})};
+            .delay = table.read_duration("delay_ms", kDelayLimitsMs).value_or(Duration{}),
+            .weight = table.read_count("weight", 1, kMaxZoneWeight).value_or(1)};
   for (const Zone& other : scenario.zones) {
     if (zone.gateways.begin < other.gateways.end && other.gateways.begin < zone.gateways.end) {
       table.reject_key("gateways", fmt::format("overlaps zone {}", quote_text(other.name)));
@@ -343,7 +345,7 @@ Scenario read_scenario(TableReader root, const std::filesystem::path& path,
   if (!scenario.list_changes.empty() && !overrides.is_simulated) {
     root.reject_key("gateway_list", "only `mpdgram sim` publishes gateway lists");
   }
-  if (scenario.list_changes.empty() && !scenario.zones.empty() && overrides.is_simulated) {
+  if (scenario.list_changes.empty() && !scenario.zones.empty()) {
     // Robots learn the zones from a list.
     ListChange list{.version = 1, .members = std::vector<std::uint32_t>(scenario.gateway_count)};
     std::iota(list.members.begin(), list.members.end(), 0);

@@ -126,6 +126,7 @@ struct Zone {
   std::string region;
   RobotRange gateways;  ///< Gateway indices.
   Duration delay{};     ///< Added in each direction.
+  std::uint32_t weight = 1;  ///< Of each gateway, in the gateway list.
 };
 
 /// The operator of one robot. In the network it is one client for each gateway, like a robot with

@@ -54,6 +54,9 @@ membership::GatewayList make_gateway_list(const FleetDefinition& fleet,
       if (!zone->region.empty()) {
         entry.attributes.push_back("region=" + zone->region);
       }
+      if (zone->weight != 1) {
+        entry.attributes.push_back(fmt::format("weight={}", zone->weight));
+      }
       entry.attributes.push_back("zone=" + zone->name);
     }
     list.entries.push_back(std::move(entry));

@@ -43,6 +43,25 @@ def test_guarantees_hold_through_process_faults(fleet, tmp_path, options, real_t
     real_time.check_condition(summary["unknown"]["not_delivered"] > 0, "a resolved loss")
 
 
+ZONES = """
+zone = [
+    {name = "near-a", region = "near", gateways = [0, 1]},
+    {name = "far-a", region = "far", gateways = [1, 2], delay_ms = 30},
+]
+"""
+
+
+def test_robots_learn_the_zones_and_use_the_near_one(fleet, tmp_path, real_time):
+    output = tmp_path / "output"
+    scenario = write_scenario(tmp_path, 4, ZONES)
+    report = get_safe_report(fleet, real_time, "run", scenario, "--output-dir", output)
+    real_time.check_condition(report["gateway_imbalance"] == 2, "all robots at the near gateway")
+    state_files = [path for path in output.glob("state/robot-0/*") if path.is_file()]
+    real_time.check_condition(
+        any(b"signed-list" in path.read_bytes() for path in state_files), "a list with the zones"
+    )
+
+
 def test_bad_input_is_reported(fleet, tmp_path, real_time):
     def assert_failure(exit_status, message, *arguments):
         result = fleet.run_command(*arguments)

@@ -100,6 +100,19 @@ TEST(ZoneTest, LossOfNearRegionStopsCommandsForUnder400Milliseconds) {
   EXPECT_LE(report.get_number("/takeovers/commands/longest_gap_ms/max"), 400);
 }
 
+TEST(ZoneTest, RobotsSpreadByWeightOntoAGatewayThatStartsLate) {
+  const Report report = simulate_parts({R"(
+    duration_s = 25
+    robots = 24
+    gateways = 2
+    path = [{name = "a", delay_ms = 10}]
+    traffic = [{rate_pps = 5, size_bytes = 100}]
+    zone = [{name = "small", gateways = [0, 1]}, {name = "large", gateways = [1, 2], weight = 3}]
+    event = [{at_s = 0, until_s = 4, gateway = 1, action = "kill"}])"});
+  EXPECT_LE(report.get_number("/gateway_load_imbalance"), 1.3);
+  EXPECT_GE(report.get_number("/gateway_imbalance"), 1.35);
+}
+
 TEST(ZoneTest, RepeatedResponsesAndProbesCostNoKeyExchange) {
   const Report report = simulate_parts({R"(
     duration_s = 4
