@@ -72,7 +72,8 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
     analysis.robots.push_back(
         measure_traffic(input.scenario, *history, promise, traffic_start, analysis.totals));
     analysis.bystanders.add_robot(*history, traffic_start);
-    analysis.balance.add_robot(*history, input.lifecycle, input.scenario, traffic_start + input.scenario.duration);
+    analysis.balance.add_robot(*history, input.lifecycle, input.scenario,
+                               traffic_start + input.scenario.duration);
   }
   return analysis;
 }
@@ -152,8 +153,10 @@ Result<Analysis> analyze_history(const scenario::Scenario& scenario,
       options.thread_count > 0 ? options.thread_count : std::thread::hardware_concurrency();
   return analyze_fleet(input, thread_count).map([&](RobotAnalysis fleet) {
     const history::TrueTime end_time = *lifecycle.get_traffic_start() + scenario.duration;
-    const double imbalance = fleet.balance.compute_imbalance(lifecycle, scenario.gateway_count, end_time);
-    const double load_imbalance = fleet.balance.compute_load_imbalance(lifecycle, scenario, end_time);
+    const double imbalance =
+        fleet.balance.compute_imbalance(lifecycle, scenario.gateway_count, end_time);
+    const double load_imbalance =
+        fleet.balance.compute_load_imbalance(lifecycle, scenario, end_time);
     return Analysis{std::move(fleet), sum_statistics(input), lifecycle.get_crashed_processes(),
                     imbalance, load_imbalance};
   });

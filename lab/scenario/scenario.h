@@ -124,8 +124,8 @@ struct PathSpec {
 struct Zone {
   std::string name;
   std::string region;
-  RobotRange gateways;  ///< Gateway indices.
-  Duration delay{};     ///< Added in each direction.
+  RobotRange gateways;       ///< Gateway indices.
+  Duration delay{};          ///< Added in each direction.
   std::uint32_t weight = 1;  ///< Of each gateway, in the gateway list.
 };
 

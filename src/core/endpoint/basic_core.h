@@ -151,8 +151,7 @@ class BasicCore : public Interface {
 
  protected:
   BasicCore(RandomSource& random, std::optional<Duration> stated_clock_error)
-      : stated_clock_error_(stated_clock_error),
-        sessions_(context_, random) {}
+      : stated_clock_error_(stated_clock_error), sessions_(context_, random) {}
 
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }

@@ -3,8 +3,8 @@
 #include <array>
 #include <atomic>
 
-#include "base/disposition.h"
 #include "base/channel_set.h"
+#include "base/disposition.h"
 #include "core/wire/control_options.h"
 #include "mpdgram/clock.h"
 
@@ -39,8 +39,7 @@ class ServiceMeter {
 
   [[nodiscard]] bool is_update_due(TimePoint now) const { return now >= update_time_; }
   /// Ends the current interval. `counts` must stay valid until withdraw.
-  void update_counts(TimePoint now, Conditions conditions,
-                     ServiceCounts& counts);
+  void update_counts(TimePoint now, Conditions conditions, ServiceCounts& counts);
   /// Removes the robot from the counts.
   void withdraw() { publish_standing({}); }
 

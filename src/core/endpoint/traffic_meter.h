@@ -25,10 +25,10 @@ class TrafficMeter {
   /// Counts a datagram that has left the receive buffer in time.
   void count_arrival() { ++arrival_count_; }
 
-  /// Ends an interval of `length`. Each Direction::recent is first multiplied by its `loss_decays`. Unless
-  /// `measures_loss`, the interval counts only for the rate.
-  void finish_interval(Duration length, const connection::Transfer& transfer, const std::array<double, 2>& loss_decays,
-                       bool measures_loss) {
+  /// Ends an interval of `length`. Each Direction::recent is first multiplied by its `loss_decays`.
+  /// Unless `measures_loss`, the interval counts only for the rate.
+  void finish_interval(Duration length, const connection::Transfer& transfer,
+                       const std::array<double, 2>& loss_decays, bool measures_loss) {
     const auto incoming_count = static_cast<double>(transfer.get_next_receive_sequence());
     // Unknown outcomes would also count the faults of the robot's application and disk.
     const std::array<Counts, 2> totals{

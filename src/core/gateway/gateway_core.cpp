@@ -24,8 +24,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
         load_(get_load_monitor(), get_sessions(), random),
         monitors_(config.monitors ? config.monitors : std::make_shared<SharedMonitors>()),
         rebalancer_(get_sessions(), load_, *monitors_, config.worker_count),
-        listener_(config, robots_, get_sessions(), load_, rebalancer_, publisher_,
-                  random) {}
+        listener_(config, robots_, get_sessions(), load_, rebalancer_, publisher_, random) {}
 
   void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
     load_.sample_socket_delay(now, packet.arrival_time);

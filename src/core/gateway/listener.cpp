@@ -52,8 +52,7 @@ SocketAddress get_source_host(const ReceivedPacket& packet) {
 
 Listener::Listener(const GatewayCoreConfig& config, RobotRegistry& robots,
                    endpoint::SessionTable& sessions, load::LoadController& load,
-                   Rebalancer& rebalancer,
-                   GatewayListPublisher& publisher, RandomSource& random)
+                   Rebalancer& rebalancer, GatewayListPublisher& publisher, RandomSource& random)
     : robots_(robots),
       sessions_(sessions),
       load_(load),

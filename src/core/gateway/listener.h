@@ -19,8 +19,8 @@ class Listener {
  public:
   /// All but `config` must outlive the listener.
   Listener(const GatewayCoreConfig& config, RobotRegistry& robots, endpoint::SessionTable& sessions,
-           load::LoadController& load, Rebalancer& rebalancer,
-           GatewayListPublisher& publisher, RandomSource& random);
+           load::LoadController& load, Rebalancer& rebalancer, GatewayListPublisher& publisher,
+           RandomSource& random);
 
   [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                         const wire::PacketView& view);

@@ -59,7 +59,8 @@ void LossMonitor::add_robot(const endpoint::TrafficMeter::Direction& robot, Sums
       std::min(lost_count, expected_count + 2 * std::sqrt(expected_count) + 1.5) / count;
   const double weight = std::min(count, kMaxIntervalWeight / std::max(1 - decay_, 0.01));
   sums[robots] += 1;
-  sums[affected_robots] += lost_count >= std::max(kMinAffectedLostCount, kMinAffectedShare * expected_count) ? 1 : 0;
+  sums[affected_robots] +=
+      lost_count >= std::max(kMinAffectedLostCount, kMinAffectedShare * expected_count) ? 1 : 0;
   sums[expected_affected_robots] -= std::expm1(-expected_count);
   sums[w] += weight;
   sums[w_r] += weight * ratio;
@@ -110,13 +111,15 @@ void LossMonitor::update_estimates(TimePoint now) {
   Counts recent;
   Estimate lowest = latest.estimate;
   Estimate highest = latest.estimate;
-  for (const auto& [counts, estimate, is_widespread] : std::span{history_}.first(kConfirmationCount)) {
+  for (const auto& [counts, estimate, is_widespread] :
+       std::span{history_}.first(kConfirmationCount)) {
     recent = {recent.total + counts.total, recent.lost + counts.lost};
     highest.ratio = std::max(highest.ratio, estimate.ratio);
     // The mean of a brief outage decays slowly, but the later intervals have no loss.
     const double bound = compute_upper_bound(counts.lost) / std::max(counts.total, 1.0);
-    lowest = std::min(lowest, {is_widespread ? std::min(estimate.ratio, bound) : 0, estimate.error},
-                      [](const Estimate& left, const Estimate& right) { return left.ratio < right.ratio; });
+    lowest = std::min(
+        lowest, {is_widespread ? std::min(estimate.ratio, bound) : 0, estimate.error},
+        [](const Estimate& left, const Estimate& right) { return left.ratio < right.ratio; });
   }
   const double rate = std::max(recent.total, 1.0) / (kConfirmationCount * to_seconds(kInterval));
   decay_ = std::exp(-to_seconds(kInterval) /

@@ -53,7 +53,8 @@ bool Rebalancer::is_underloaded(const handshake::MigrationOffer& offer) const {
   // Assumes that every gateway but the offering one has as much load per weight as this one.
   const double total_load =
       offer.source.load + load / offer.target_weight * (offer.total_weight - offer.source_weight);
-  return source_level > (load + kMinLoadDifference * offer.source.robot_load) / offer.target_weight &&
+  return source_level >
+             (load + kMinLoadDifference * offer.source.robot_load) / offer.target_weight &&
          source_level * offer.total_weight > kMaxImbalance * total_load;
 }
 
@@ -70,20 +71,23 @@ bool Rebalancer::admit_by_loss(TimePoint now, const handshake::MigrationOffer& o
       return start_loss_trial(now, kLossTrialInterval);
     }
     return offer.cause != wire::MoveCause::imbalance ||
-           !(uplink.is_worse_than(source.uplink_loss) || downlink.is_worse_than(source.downlink_loss));
+           !(uplink.is_worse_than(source.uplink_loss) ||
+             downlink.is_worse_than(source.downlink_loss));
   }
   if (is_confirmed ||
       get_stated_loss() >= source.uplink_loss.get_ratio() + source.downlink_loss.get_ratio()) {
     return false;
   }
-  return uplink.is_better_than(source.uplink_loss) || downlink.is_better_than(source.downlink_loss) ||
+  return uplink.is_better_than(source.uplink_loss) ||
+         downlink.is_better_than(source.downlink_loss) ||
          ((uplink.needs_trial(source.uplink_loss) || downlink.needs_trial(source.downlink_loss)) &&
           start_loss_trial(now, kFirstMeasurementTime));
 }
 
 bool Rebalancer::start_loss_trial(TimePoint now, Duration interval) {
   TimePoint trial_time = monitors_.loss_trial_time;
-  if (now < trial_time || !monitors_.loss_trial_time.compare_exchange_strong(trial_time, now + interval)) {
+  if (now < trial_time ||
+      !monitors_.loss_trial_time.compare_exchange_strong(trial_time, now + interval)) {
     return false;
   }
   for (LossMonitor& loss : monitors_.losses) {
@@ -124,7 +128,8 @@ void Rebalancer::offer_evacuation(TimePoint now) {
   const bool is_confirmed =
       monitors_.losses[0].is_confirmed(now) || monitors_.losses[1].is_confirmed(now);
   if (loss >= known_loss_ + kMinLossRise &&
-      (is_confirmed || now >= loss_rise_time_ + kMinLossRiseInterval || loss >= 2 * loss_at_rise_)) {
+      (is_confirmed || now >= loss_rise_time_ + kMinLossRiseInterval ||
+       loss >= 2 * loss_at_rise_)) {
     known_loss_ = loss_at_rise_ = loss;
     loss_rise_time_ = now;
     evacuation_end_time_ = std::max(evacuation_end_time_, now + kEvacuationTime);
@@ -137,7 +142,8 @@ void Rebalancer::offer_evacuation(TimePoint now) {
   std::size_t remaining_count =
       std::clamp(sampler_.get_robot_count() / 4, kMinEvacuationBatchSize, kMaxEvacuationBatchSize);
   endpoint::SessionTable::Cursor cursor = evacuation_cursor_;
-  const auto select_recipient = [&](const endpoint::Session& session, endpoint::PeerLoad& /*load*/) {
+  const auto select_recipient = [&](const endpoint::Session& session,
+                                    endpoint::PeerLoad& /*load*/) {
     const auto offer = loss_offer_times_.find(session.get_id());
     if (!session.is_active() || session.is_operator() ||
         session.get_connection().get_move_intent() >= wire::MoveIntent::leave ||
@@ -198,7 +204,8 @@ void Rebalancer::offer_migration_to_next_robot(TimePoint now, wire::MoveCause ca
     if (session.is_active() && !session.is_operator() &&
         (cause == wire::MoveCause::loss || !session.is_driven()) &&
         (cause != wire::MoveCause::imbalance ||
-         static_cast<double>(monitors_.load.load()) > kMinLoadDifference * TrafficSampler::get_load(session))) {
+         static_cast<double>(monitors_.load.load()) >
+             kMinLoadDifference * TrafficSampler::get_load(session))) {
       recipient_id = session.get_id();
     }
   };
@@ -220,11 +227,13 @@ void Rebalancer::offer_migration(TimePoint now, ConnectionId id, wire::MoveCause
   }
   sessions_.modify_session(now, id, [&](endpoint::Session& session) {
     const auto get_loss = [&](const LossMonitor& monitor) {
-      return cause == wire::MoveCause::loss ? monitor.get_stated_loss() : monitor.get_highest_loss();
+      return cause == wire::MoveCause::loss ? monitor.get_stated_loss()
+                                            : monitor.get_highest_loss();
     };
     const wire::GatewayCondition condition{
         static_cast<std::uint32_t>(std::clamp<std::int64_t>(monitors_.load, 0, UINT32_MAX)),
-        TrafficSampler::get_load(session), get_loss(monitors_.losses[0]), get_loss(monitors_.losses[1])};
+        TrafficSampler::get_load(session), get_loss(monitors_.losses[0]),
+        get_loss(monitors_.losses[1])};
     session.get_connection().send_message(now, wire::MoveRequest{cause, condition});
   });
 }

@@ -29,9 +29,10 @@ bool TrafficSampler::handle_timeout(TimePoint now, bool measures_loss) {
     interval_ = published_load_ == 0 ? LossMonitor::kInterval : now - previous_time;
     interval_ = std::max(interval_, LossMonitor::kInterval);
   }
-  if (!sessions_.visit_slice(cursor_, [&](endpoint::Session& session, endpoint::PeerLoad& /*load*/) {
-        measure_session(session, measures_loss);
-      })) {
+  if (!sessions_.visit_slice(cursor_,
+                             [&](endpoint::Session& session, endpoint::PeerLoad& /*load*/) {
+                               measure_session(session, measures_loss);
+                             })) {
     return false;
   }
   sweep_time_ = previous_sweep_time_ + LossMonitor::kInterval;

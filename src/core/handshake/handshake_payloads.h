@@ -44,7 +44,8 @@ struct MigrationOffer {
   using Fields = wire::FieldList<
       wire::Field<1, &MigrationOffer::cause>, wire::Field<2, &MigrationOffer::source>,
       wire::Field<3, &MigrationOffer::services>, wire::Field<4, &MigrationOffer::source_weight>,
-      wire::Field<5, &MigrationOffer::target_weight>, wire::Field<6, &MigrationOffer::total_weight>>;
+      wire::Field<5, &MigrationOffer::target_weight>,
+      wire::Field<6, &MigrationOffer::total_weight>>;
 };
 
 /// The conversion of a field that is a key.

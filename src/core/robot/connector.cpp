@@ -469,7 +469,8 @@ TimePoint Connector::prepare_activation(TimePoint now, const endpoint::Session& 
   if (cause_ == SearchCause::silence) {  // The draining gateway cannot permit the move.
     return cause_time_ + kDrainSilenceTolerance;
   }
-  if ((policy_.is_moving_nearer() || policy_.is_leaving_for_loss()) && operator_locator_.is_missing_at(standby)) {
+  if ((policy_.is_moving_nearer() || policy_.is_leaving_for_loss()) &&
+      operator_locator_.is_missing_at(standby)) {
     return kNever;  // The migration offer expires.
   }
   return departure_.prepare(now, *current, standby, latest_open_time_,

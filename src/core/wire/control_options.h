@@ -106,7 +106,8 @@ struct GatewayCondition {
 
   using Fields =
       FieldList<Field<1, &GatewayCondition::load>, Field<2, &GatewayCondition::robot_load>,
-                Field<3, &GatewayCondition::uplink_loss>, Field<4, &GatewayCondition::downlink_loss>>;
+                Field<3, &GatewayCondition::uplink_loss>,
+                Field<4, &GatewayCondition::downlink_loss>>;
   friend bool operator==(const GatewayCondition&, const GatewayCondition&) = default;
 };
 
