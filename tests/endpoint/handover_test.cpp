@@ -98,6 +98,7 @@ TEST_P(HandoverTest, LosesAndReordersNothingInEitherDirection) {
 
 TEST_P(HandoverTest, KeepsUplinkOrderOfRobotWithDistantOperator) {
   fleet.robots[0].get_core().set_relay_delay(120ms);
+  fleet.has_overlapping_downlinks = true;
   exchange_datagrams_across_drain();
   EXPECT_EQ(uplink, accepted_uplink);
 }

@@ -287,7 +287,8 @@ std::optional<Datagram> TestFleet::read_datagram(TestNode& node) {
 void TestFleet::read_application_output(TestNode& node) {
   while (const auto datagram = read_datagram(node)) {
     const std::pair position{datagram->epoch, datagram->sequence};
-    auto& latest_position = latest_deliveries_[{&node, is_robot(node) ? PeerId{} : datagram->peer}];
+    const bool is_one_stream = is_robot(node) && !has_overlapping_downlinks;
+    auto& latest_position = latest_deliveries_[{&node, is_one_stream ? PeerId{} : datagram->peer}];
     if (std::exchange(latest_position, position) >= position) {
       throw std::logic_error{"a datagram was delivered out of order"};
     }

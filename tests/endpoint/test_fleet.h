@@ -153,6 +153,8 @@ class TestFleet {
   /// Sees each packet as it is sent. The packet is lost if it returns false.
   std::function<bool(TestPacket&)> filter;
   std::function<void(TestNode&, const Datagram&)> delivery_observer;
+  /// A robot with a relay delay leaves the order between two gateways to its takeover logic.
+  bool has_overlapping_downlinks = false;
   std::vector<TestPacket> third_party_packets;
 
  private:
