@@ -13,7 +13,7 @@ so the buffer waited until 8 ms before a deadline. The floor is the surviving pa
   Without this, an unused third path, which is never silent, would block every frame that has more datagrams than a successor names.
 - With a weight above 1, the datagram is also lost when it is overdue (the mean delay, four deviations and 8 ms) and its path has been silent for 55 ms, and for 20 ms more than its longest stall of the last minute.
 - The silence of an unused path starts when the missing datagram's predecessor would have arrived there. Without that, the first frame on an idle link of 0.5 Mbit/s was given up while it was being transmitted.
-- Silence shortens a wait by at most 300 ms, so traffic with only long lifetimes still outlasts long stalls.
+- Silence shortens a wait by at most 150 ms, so traffic with only long lifetimes still outlasts long stalls.
 - A packet that was itself delayed by over 35 ms postpones "overdue" on all paths, because a host or a shared hop may have stalled.
 - Silence is measured up to the start of the latest read that emptied all sockets, so a paused or backlogged receiver gives up on nothing that it has not read.
 

@@ -116,6 +116,17 @@ TEST_P(LossTimerTest, StallOfAllPathsLosesNothing) {
   EXPECT_EQ(receiver.deliveries.size(), 2);
 }
 
+TEST_P(LossTimerTest, StallOfAllPathsIsNoTransmissionTime) {
+  sender.links[0].rate_mbps = sender.links[1].rate_mbps = 4;
+  send_on_path(0, {});
+  advance_time(10ms);
+  sender.links[0].busy_until = sender.links[1].busy_until = now + 90ms;
+  send_on_path(1, {});
+  send_on_path(0, {});
+  advance_time(200ms);
+  EXPECT_EQ(receiver.deliveries.size(), 3);
+}
+
 TEST_P(LossTimerTest, PathIsNotSilentWhileSocketsHaveUnreadPackets) {
   receiver.context.drain_time = read_clock(receiver);
   stall_first_path(90ms);

@@ -11,19 +11,20 @@ constexpr Duration kStallMemory = 60s;
 /// The datagrams of a longer stall expire, so it is no reason to wait.
 constexpr Duration kMaxStall = 110ms;
 /// Silence shortens a wait by at most this, so that long lifetimes outlast long stalls.
-constexpr Duration kMaxWaitReduction = 2 * kDefaultLifetime;
+constexpr Duration kMaxWaitReduction = kDefaultLifetime;
 /// A packet is overdue after four mean deviations and this, which is one HARQ retransmission.
 constexpr Duration kRetransmissionDelay = 8ms;
 
 }  // namespace
 
-void LossTimer::handle_arrival(PathSlot slot, const estimation::Arrival& arrival,
-                               Duration previous_delay, Duration rise) {
+void LossTimer::handle_arrival(PathSlot slot, const estimation::Arrival& arrival, Duration rise,
+                               Duration step) {
+  // The first packet after a stall has no rise if the stall passes for its transmission time.
+  rise = std::max(rise, step);
   if (rise <= kMinSilence - kStallMargin) [[likely]] {
     return;
   }
   resume_time_ = std::max(resume_time_, arrival.send_time + rise);
-  const Duration step = arrival.get_delay() - previous_delay;
   Stall& longest = longest_stalls_[slot];
   if (step < kMaxStall && (step > longest.duration || arrival.time > longest.time + kStallMemory)) {
     longest = {step, arrival.time};

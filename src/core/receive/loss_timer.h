@@ -11,10 +11,10 @@ class LossTimer {
  public:
   explicit LossTimer(const path::Paths& paths) : paths_(paths) {}
 
-  /// `previous_delay` is that of the preceding packet on `slot`, and `rise` the result of
-  /// ArrivalMeter::handle_arrival.
-  void handle_arrival(PathSlot slot, const estimation::Arrival& arrival, Duration previous_delay,
-                      Duration rise);
+  /// `rise` is the result of ArrivalMeter::handle_arrival, and `step` the increase of the delay
+  /// since the previous packet on `slot`.
+  void handle_arrival(PathSlot slot, const estimation::Arrival& arrival, Duration rise,
+                      Duration step);
   void handle_path_closed(PathSlot slot);
 
   /// Returns when `missing` is lost unless another packet arrives, or kNever. A silent path counts
