@@ -23,7 +23,9 @@ struct LeaseSettings {
 /// Returns the policy, while an operator holds the lease, of a robot configured with `policy`.
 [[nodiscard]] constexpr TransportPolicy make_lease_policy(
     TransportPolicy policy, std::uint8_t lease_weight = kDefaultLeaseWeight) {
-  policy.profile = Profile::resilient;
+  if (policy.profile == Profile::economy) {
+    policy.profile = Profile::resilient;
+  }
   policy.weight = std::max(policy.weight, lease_weight);
   return policy;
 }

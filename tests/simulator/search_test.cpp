@@ -241,15 +241,19 @@ TEST(SearchSeedTest, EndOfOldDownlinkFollowsConnectedOfNewGateway) {
 }
 
 TEST(SearchSeedTest, PlannedMoveRefusesNoDatagramThatCouldWait) {
-  std::string failures;
-  for (const std::uint64_t seed : {910'904, 52'001'496, 52'001'796}) {
-    const std::string failure = find_failure_with_operators(seed);
-    ASSERT_TRUE(failure.empty() || failure.find("needlessly refused") != std::string::npos)
-        << failure;
-    failures += failure;
+  // About one seed in four shows the issue in this scenario.
+  const std::string text = generate_search_scenario({.has_operators = true}, 52'001'496).text;
+  auto scenario = scenario::parse_scenario(text, "move.toml").value();
+  std::string failure;
+  for (scenario.seed = 1; scenario.seed <= 20 && failure.empty(); ++scenario.seed) {
+    const auto examples =
+        simulate_scenario(scenario, {.thread_count = 1}).value().at("violation_examples");
+    failure = examples.empty() ? "" : examples.dump();
   }
-  expect_known_issue("A planned move can refuse a datagram that could have waited",
-                     failures.empty(), failures);
+  ASSERT_TRUE(failure.empty() || failure.find("needlessly refused") != std::string::npos)
+      << failure;
+  expect_known_issue("A planned move can refuse a datagram that could have waited", failure.empty(),
+                     failure);
 }
 
 TEST(SearchSeedTest, LifetimeFromNearerGatewayKeepsQueueOfMessageShort) {

@@ -39,6 +39,12 @@ ProfileParameters get_profile_parameters(const TransportPolicy& policy, bool is_
   if (policy.scheduler != SchedulerKind::deadline || policy.congestion == CongestionKind::ccid2) {
     return kReference;
   }
+  if (policy.profile == Profile::low_latency && is_driven(policy.weight)) {
+    ProfileParameters parameters = kDriven;
+    parameters.max_evidence_age = 5ms;
+    parameters.overdue_tolerance = 20ms;
+    return parameters;
+  }
   if (policy.profile != Profile::resilient) {
     return policy.profile == Profile::economy ? kEconomy : kLowLatency;
   }

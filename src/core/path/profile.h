@@ -29,6 +29,10 @@ struct ProfileParameters {
   Duration max_hold_time{};
   /// Nor does it wait for longer than this many round trips, which matters only on a LAN.
   double max_hold_rtt_count = 1000;
+  /// While a driven robot's packets arrive frequently, one of this age confirms a path for
+  /// commands, and they stay on it while its acknowledgement is overdue by less than the tolerance.
+  Duration max_evidence_age{};
+  Duration overdue_tolerance{};
   Split split = Split::none;
   /// An unused path is probed once per this many datagrams.
   double datagrams_per_idle_probe = 0;
