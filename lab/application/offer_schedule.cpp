@@ -76,7 +76,8 @@ ScheduledOffer OfferSchedule::pop_offer() {
 void OfferSchedule::add_source(Source source, Duration first_time) {
   auto stream = make_stream(DrawPurpose::traffic_phase, scenario_.seed, source.robot, source.flow,
                             source.is_keyframe);
-  source.next_time = scenario_.traffic[source.flow].start + stream.draw_duration(source.period);
+  const scenario::Traffic& traffic = scenario_.traffic[source.flow];
+  source.next_time = traffic.start + traffic.phase.value_or(stream.draw_duration(source.period));
   if (source.next_time < first_time) {
     const auto period_count = ((first_time - source.next_time - Duration{1}) / source.period) + 1;
     source.next_time += source.period * period_count;

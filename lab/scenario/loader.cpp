@@ -81,6 +81,7 @@ Traffic read_traffic(TableReader& table, const LoadContext& context, const Scena
   traffic.lifetime = read_lifetime(table, "lifetime_ms");
   traffic.capture_age =
       table.read_duration("age_ms", {0, to_milliseconds(kMaxLifetime)}).value_or(Duration{});
+  traffic.phase = table.read_duration("phase_ms", {0, 60000});
   traffic.channel = table.read_count("channel", 0, kMaxTrafficCount - 1);
   traffic.rate_pps = table.read_number("rate_pps", {0, 100'000}).value_or(traffic.rate_pps);
   traffic.size_bytes =

@@ -51,6 +51,7 @@ struct Traffic {
   bool is_lease_exempt = false;
   bool has_plain_socket = false;  ///< In a takeover, its receiver only forwards the datagrams.
   Duration capture_age{};         ///< The part of the lifetime that has passed at the offer.
+  std::optional<Duration> phase;  ///< The first offer's time after `start`. Random if absent.
 };
 
 /// Returns the channel of the flow at `index`, which by default is that index.
