@@ -22,6 +22,7 @@ std::optional<ReceivedFrame> FrameReceiver::receive_frame() {
   if (lacks_robot_name(client_, settings_)) {
     return std::nullopt;
   }
+  poll_events();
   while (true) {
     const auto datagram = assembler_.has_last_part() ? std::nullopt : client_.receive();
     if (!datagram && client_.get_time() < get_next_timeout()) {
@@ -31,15 +32,26 @@ std::optional<ReceivedFrame> FrameReceiver::receive_frame() {
       return frame;
     }
   }
+  poll_events();
+  return std::nullopt;
+}
+
+void FrameReceiver::poll_events() {
   // A Gap may be in another channel, whereas the frame numbers show exactly what is missing.
   while (const auto event = client_.poll_event()) {
     if (std::holds_alternative<Gap>(event->detail)) {
       record_cause(StallCause::datagrams_lost);
     } else if (const auto* change = std::get_if<LeaseChange>(&event->detail)) {
       is_leased_to_other_ = client_.is_gateway_client() && !change->operator_name.empty();
+    } else if (const auto* access = std::get_if<AccessChange>(&event->detail);
+               access != nullptr && settings_.robot_name.empty()) {
+      const PeerId robot =
+          access->lease == AccessState::active ? event->peer : driven_robot_.value_or(kDefaultPeer);
+      if (std::exchange(driven_robot_, robot).value_or(robot) != robot) {
+        reset_stream();
+      }
     }
   }
-  return std::nullopt;
 }
 
 void FrameReceiver::reset_stream() {
@@ -48,6 +60,9 @@ void FrameReceiver::reset_stream() {
 }
 
 std::optional<ReceivedFrame> FrameReceiver::handle_datagram(const Datagram& datagram) {
+  if (driven_robot_ && datagram.peer != driven_robot_) {
+    return std::nullopt;
+  }
   const auto message = decode_frame_message(datagram.payload);
   std::optional<ReceivedFrame> frame;
   if (!message) {

@@ -60,11 +60,15 @@ class FrameReceiver {
   [[nodiscard]] std::optional<ReceivedFrame> handle_frame(ReceivedFrame frame);
   /// Marks `frame` if its picture may be wrong. Returns false if that has lasted too long.
   [[nodiscard]] bool track_concealment(ReceivedFrame& frame);
+  void poll_events();
   void record_cause(StallCause cause);
 
   Client& client_;
   ReceiverSettings settings_;
   FrameAssembler assembler_;
+  /// Set on an operator's daemon if no robot is named. The element then follows the lease, and has
+  /// kDefaultPeer here until the first one.
+  std::optional<PeerId> driven_robot_;
   std::string caps_;
   /// Of the latest reference frame, while the decoder has all frames that later ones depend on.
   std::optional<std::uint64_t> reference_number_;

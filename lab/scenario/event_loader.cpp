@@ -28,6 +28,13 @@ std::string read_target(TableReader& table, const LoadContext& context, const Sc
     names.erase(names.begin(), names.begin() + static_cast<std::ptrdiff_t>(first_path));
     event.path = first_path + table.find_name("operator", *name, names);
     event.robots = scenario.paths[*event.path].robots;
+    if (const auto gateways = table.read_index_range("gateways", scenario.gateway_count)) {
+      if (event.robots.size() != scenario.gateway_count || table.read_string("action")) {
+        table.reject_key("gateways", "applies only to the link keys of an operator of one robot");
+      }
+      event.robots = {event.robots.begin + gateways->begin, event.robots.begin + gateways->end};
+      return fmt::format("{} to gateways [{}, {})", *name, gateways->begin, gateways->end);
+    }
     return *name;
   }
   event.robots = context.read_robots(table);

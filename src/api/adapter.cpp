@@ -168,7 +168,8 @@ class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCor
   }
   void set_relay_delay(Duration delay) override { get_core().set_relay_delay(delay); }
   void set_operator_contact(OperatorContact contact) override {
-    get_core().set_operator_contact(contact);
+    get_core().set_operator_contact(get_time(), contact);
+    flush();
     flush();
   }
   [[nodiscard]] bool awaits_old_applications() const override {
@@ -290,6 +291,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   }
   void set_application_channels(PeerId robot, const ChannelSet& channels) override {
     get_core().set_application_channels(get_time(), robot, channels);
+  }
+  [[nodiscard]] std::size_t get_worker_index(PeerId robot) const override {
+    return get_core().get_worker_index(robot);
   }
   void announce_operator(PeerId robot, OperatorPresence presence, Duration rtt) override {
     get_core().announce_operator(get_time(), robot, presence, rtt);

@@ -134,7 +134,10 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   virtual void set_downlink_source(PeerId robot, DownlinkSource source) = 0;
   /// Tells a planned move which channels of the relayed `robot` also have readers at the gateway.
   virtual void set_application_channels(PeerId robot, const ChannelSet& channels) = 0;
-  /// Tells the standby connection of `robot`, if it has one. `rtt` is that to the operator.
+  /// Returns the worker that gets the packets of `robot`, whether or not it is connected.
+  [[nodiscard]] virtual std::size_t get_worker_index(PeerId robot) const = 0;
+  /// Tells the standby connection of `robot`, if it has one. `rtt` is that to the operator. While
+  /// `presence` is `searching`, the robot's operator queries get an answer.
   virtual void announce_operator(PeerId robot, OperatorPresence presence, Duration rtt) = 0;
   /// Sets `peers` to a bounded number of those whose datagrams take_datagram returns next.
   virtual void list_readable_peers(std::vector<PeerId>& peers) const = 0;

@@ -22,11 +22,6 @@ enum class Disposition : std::uint8_t {
   return disposition == Disposition::delivered || disposition == Disposition::forwarded;
 }
 
-/// Returns true if the datagrams were transmitted, and neither delivered nor forwarded for certain.
-[[nodiscard]] constexpr bool may_be_lost(const OutcomeReport& report) {
-  return report.outcome == Outcome::unknown && !report.is_forwarded;
-}
-
 /// Returns the log record for a `disposition` other than `unknown` and `relayed`, which have none.
 [[nodiscard]] constexpr RangeKind get_range_kind(Disposition disposition) {
   if (disposition == Disposition::forwarded) {

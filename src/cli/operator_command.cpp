@@ -5,8 +5,9 @@ namespace mpdgram::cli {
 
 void add_operator_command(CLI::App& app, int& exit_status) {
   CLI::App& command =
-      *app.add_subcommand("operator", "Take over a robot, with its channels on local UDP ports");
+      *app.add_subcommand("operator", "Drive and observe robots, for local applications");
   command.footer(R"(The key must be in the gateways' operators file. Ctrl-C releases the robot.
+Without ROBOT the daemon stays, and `mpdgram lease` and `mpdgram observe` choose the robots.
 The default state directory is under ~/.local/state/mpdgram.
 
 Examples:
@@ -14,7 +15,8 @@ Examples:
       --channel id=1,forward=127.0.0.1:6000 --channel id=2,listen=127.0.0.1:5002,priority=high
   mpdgram operator robot-17 --config operator.toml)");
   auto& config = configure_daemon_command(command, daemon::run_operator, exit_status);
-  command.add_option("ROBOT", config.robot_name, "The robot's name in the robots file")->required();
+  command.add_option("ROBOT", config.robot_name,
+                     "The robot to take over, as named in the robots file");
 }
 
 }  // namespace mpdgram::cli

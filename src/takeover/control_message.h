@@ -151,7 +151,7 @@ struct OperatorState {
   /// An observer increments it for a new reader, and whenever a reader needs a keyframe.
   std::uint32_t reader_version = 0;
   bool has_queued_commands = false;  ///< The request may have passed the end of a batch.
-  bool is_searching = false;  ///< The operator has lost the robot's gateway, and not all others.
+  bool is_searching = false;  ///< The robot may be at a gateway that the operator cannot reach.
   std::vector<SubstreamProgress> progress;  ///< Of the commands.
   wire::UnknownFields unknown_fields;
 
@@ -241,6 +241,7 @@ struct LeaseStatus {
   /// How many times the lease has ended in this instance. Its holder may renew it after an expiry.
   std::uint32_t end_count = 0;
   LeaseEndReason end_reason = LeaseEndReason::unknown;  ///< Of the latest of those.
+  std::optional<LinkQuality> link_quality;  ///< Twice a second, and when a path fails or returns.
   wire::UnknownFields unknown_fields;
 
   [[nodiscard]] bool is_valid() const {
@@ -257,7 +258,7 @@ struct LeaseStatus {
       wire::Field<16, &LeaseStatus::end_count>, wire::Field<17, &LeaseStatus::end_reason>,
       wire::Field<18, &LeaseStatus::first_epoch>, wire::Field<19, &LeaseStatus::progress>,
       wire::Field<20, &LeaseStatus::command_progress>,
-      wire::Field<21, &LeaseStatus::sequence_excess>>;
+      wire::Field<21, &LeaseStatus::sequence_excess>, wire::Field<24, &LeaseStatus::link_quality>>;
 };
 
 /// An application datagram from an operator, through a gateway, to a robot. A session is a stream.
@@ -343,8 +344,7 @@ struct GatewayAnswer {
                                  wire::Field<3, &GatewayAnswer::robot_name>>;
 };
 
-/// Tells an operator of datagrams that a gateway or the robot has refused or discarded. With
-/// MissCause::lost, it counts the unknown outcomes of those on the operator's channels instead.
+/// Tells an operator of datagrams that a gateway or the robot has refused or discarded.
 struct DropReport {
   Direction direction = Direction::commands;
   MissCause cause = MissCause::lost;

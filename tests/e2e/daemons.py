@@ -234,9 +234,10 @@ class Fleet(ProcessGroup):
         return robot
 
     def start_operator(self, key, robot_name, gateways, *arguments):
-        """Returns an operator that has started to request the lease of `robot_name`."""
+        """Returns an operator that requests the lease of `robot_name`, unless that is None."""
         return self.start_daemon(
-            ["operator", robot_name, *self._list_gateways(gateways), *arguments], key
+            ["operator", *filter(None, [robot_name]), *self._list_gateways(gateways), *arguments],
+            key,
         )
 
     def start_emulator(self, scenario_text, gateways):

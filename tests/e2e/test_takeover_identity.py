@@ -3,11 +3,10 @@
 import itertools
 import signal
 import subprocess
-import threading
 
 import pytest
 
-from daemons import Fleet, wait_until
+from daemons import Fleet, send_until_received, wait_until
 from takeover import Takeover, has_cause, send_command, send_until
 
 DUPLICATE_CAUSE = "two running robots use"
@@ -70,19 +69,22 @@ def test_rejected_clone_gets_no_command_and_is_reported_everywhere(fleet: Fleet)
     check_isolation_until(is_reported, "every daemon reports the duplicate", link, alice, clone)
 
 
-def test_no_takeover_starts_before_distant_gateway_has_answered(fleet):
+def test_clone_at_a_gateway_that_answers_late_ends_the_takeover(fleet: Fleet) -> None:
     takeover = Takeover(fleet, 2)
-    distant_gateway = find_other_gateway(takeover.link)
-    clone = start_clone(takeover, distant_gateway)
-
-    distant_gateway.popen.send_signal(signal.SIGSTOP)
-    resumption = threading.Timer(0.4, distant_gateway.popen.send_signal, [signal.SIGCONT])
-    resumption.start()
+    link, late_gateway = takeover.link, find_other_gateway(takeover.link)
+    clone = start_clone(takeover, late_gateway)
+    late_gateway.popen.send_signal(signal.SIGSTOP)
+    clone.popen.send_signal(signal.SIGSTOP)  # It would move to the other gateway.
     alice = takeover.start_operator("alice")
-    resumption.join()
+    send_command(alice, link, b"drive")
+    alice.popen.send_signal(signal.SIGSTOP)
+    for process in (late_gateway, clone):
+        process.popen.send_signal(signal.SIGCONT)
+    send_until_received(clone.application, clone.uplink_address, link.server, b"connected")
+    alice.popen.send_signal(signal.SIGCONT)
 
-    alice.wait_for_log("waiting: two running robots")
-    assert "acquired the lease" not in takeover.link.robot.read_log() + clone.read_log()
+    check_isolation_until(alice.popen.poll, "the operator fails", link, alice, clone)
+    assert f"has ended: {DUPLICATE_CAUSE}" in alice.read_log()
 
 
 def test_clone_at_the_same_gateway_is_reported_without_operator(fleet):

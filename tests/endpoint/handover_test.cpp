@@ -254,9 +254,9 @@ TEST(OperatorSearchTest, RobotFindsOnlyOneOfTwelveGatewaysThatItsOperatorReaches
     TestRobot& robot = fleet.robots[0];
     fleet.start_all();
     const std::size_t index = (robot.get_gateway_index() + offset) % kGatewayCount;
-    robot.get_core().set_operator_contact(OperatorContact::lost);
+    robot.get_core().set_operator_contact(fleet.get_time(), OperatorContact::lost);
     fleet.flush_node(robot);
-    for (Duration time{}; time < 4s; time += 100ms) {
+    for (Duration time{}; time < 500ms; time += 100ms) {
       fleet.gateways[index].get_core().announce_operator(fleet.get_time(), PeerId{0},
                                                          OperatorPresence::searching, 20ms);
       fleet.flush_node(fleet.gateways[index]);
@@ -267,11 +267,32 @@ TEST(OperatorSearchTest, RobotFindsOnlyOneOfTwelveGatewaysThatItsOperatorReaches
   }
 }
 
-TEST(OperatorSearchTest, RobotKeepsEachStandbyForLongerAfterItHasTriedAllGateways) {
+TEST(OperatorSearchTest, RobotWithOperatorIgnoresAnotherThatSearches) {
+  TestFleet fleet{{.gateway_count = 2}};
+  TestRobot& robot = fleet.robots[0];
+  fleet.start_all();
+  const std::size_t index = robot.get_gateway_index();
+  const auto search_with_contact = [&](OperatorContact contact) {
+    robot.get_core().set_operator_contact(fleet.get_time(), contact);
+    fleet.flush_node(robot);
+    for (Duration time{}; time < 2s; time += 100ms) {
+      fleet.gateways[1 - index].get_core().announce_operator(fleet.get_time(), PeerId{0},
+                                                             OperatorPresence::searching, 20ms);
+      fleet.flush_node(fleet.gateways[1 - index]);
+      fleet.run_for(100ms);
+    }
+    return robot.get_gateway_index();
+  };
+  EXPECT_EQ(search_with_contact(OperatorContact::established), index);
+  EXPECT_EQ(search_with_contact(OperatorContact::unsupported), index);
+  EXPECT_EQ(search_with_contact(OperatorContact::none), 1 - index);
+}
+
+TEST(OperatorSearchTest, RobotReplacesStandbySlowlyIfNoOperatorSearches) {
   TestFleet fleet{{.gateway_count = 3}};
   TestRobot& robot = fleet.robots[0];
   fleet.start_all();
-  robot.get_core().set_operator_contact(OperatorContact::lost);
+  robot.get_core().set_operator_contact(fleet.get_time(), OperatorContact::lost);
   fleet.flush_node(robot);
   fleet.run_for(1s);
   const Epoch epoch = robot.get_core().get_latest_epoch();

@@ -62,6 +62,20 @@ TEST_F(HealthReportTest, GatewayLearnsOfSlowUplinkAndItsRefusals) {
   EXPECT_TRUE(has_working_first_path());
 }
 
+TEST_F(HealthReportTest, GatewayLearnsOfDeadUplinkWithinTwoSeconds) {
+  fleet.emplace(FleetOptions{.path_delays = {15ms, 35ms}});
+  fleet->start_all();
+  fleet->start_traffic(100ms);
+  fleet->run_for(2s);
+  set_loss(true, 100);
+  fleet->run_for(2s);
+  EXPECT_EQ(sample_gateway().paths.at(0).status, PathStatus::failed);
+
+  fleet->filter = nullptr;
+  fleet->run_for(12s);
+  EXPECT_TRUE(has_working_first_path());
+}
+
 class LossyPathTest : public HealthReportTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(LossyPathTest, IsFaultyAtGatewayUntilTenSecondsAfterItsLastLoss) {

@@ -6,7 +6,7 @@
 #include "core/wire/byte_io.h"
 #include "takeover/lease/lease_server.h"
 #include "takeover/offline_robot.h"
-#include "takeover/operator/takeover_client.h"
+#include "takeover/operator/operator_station.h"
 #include "takeover/relay/relay.h"
 #include "takeover/relay/robot_directory.h"
 
@@ -51,6 +51,11 @@ const std::vector<Peer>& get_peers() {
 
 class Harness final : WorkerBus {
  public:
+  Harness() {
+    require(client_.set_observing(PeerId{}, "r", true) &&
+            client_.acquire_lease(PeerId{}, "r", SessionId{1}));
+  }
+
   void run_step(std::uint8_t action, Payload bytes) {
     constexpr unsigned kTargetCount = 8;
     const unsigned target = action % kTargetCount;
@@ -69,7 +74,7 @@ class Harness final : WorkerBus {
       server_.handle_delivery(delivery);
     } else if (target == 5) {
       client_.handle_delivery(delivery);
-      (void)client_.send_commands({&bytes, 1}, {.token = 1});
+      (void)client_.send_commands(PeerId{}, {&bytes, 1}, {.token = 1});
     } else if (target == 6) {
       reconnect_peers();
     } else {
@@ -134,8 +139,7 @@ class Harness final : WorkerBus {
   LeaseServer server_{
       {.store_grant = [](const auto& /*grant*/) {}}, robot_.get_endpoint(), robot_host_};
   Relay relay_{*gateway_, *this, gateway_host_};
-  TakeoverClient client_{
-      now_, {"r", SessionId{1}, std::chrono::seconds{5}}, station_.get_endpoint(), operator_host_};
+  OperatorStation client_{{}, station_.get_endpoint(), operator_host_};
 };
 
 void check_encoding(Payload bytes) {

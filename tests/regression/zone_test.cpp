@@ -152,5 +152,41 @@ TEST(ZoneTest, HandshakesTakeTheProcessorOfALimitedGateway) {
   EXPECT_GT(report.get_number("/latency_ms/max") - report.get_number("/latency_ms/p50"), 0.2);
 }
 
+/// Simulates an operator that reaches only `zone` of three from 3 s on.
+Report simulate_partition(int zone, std::string_view start_key) {
+  return simulate_text(fmt::format(R"(duration_s = 7
+warmup_s = 2
+gateways = 12
+zone = [{{name = "a", gateways = [0, 4]}}, {{name = "b", gateways = [4, 8]}},
+        {{name = "c", gateways = [8, 12]}}]
+path = [{{name = "lte", delay_ms = 20}}]
+operator = [{{name = "driver", delay_ms = 15{}}}]
+traffic = [{{direction = "down", peer = "operator", rate_pps = 50}}, {{peer = "operator", rate_pps = 50}}]
+event = [{{at_s = 3, operator = "driver", gateways = [{}, {}], state = "blackhole"}},
+         {{at_s = 3, operator = "driver", gateways = [{}, {}], state = "blackhole"}}])",
+                                   start_key, (zone + 1) % 3 * 4, (zone + 1) % 3 * 4 + 4,
+                                   (zone + 2) % 3 * 4, (zone + 2) % 3 * 4 + 4));
+}
+
+TEST(ZoneTest, OperatorThatLosesTwoOfThreeZonesCommandsAgainWithinOneSecond) {
+  int move_count = 0;
+  for (int zone = 0; zone < 3; ++zone) {
+    const Report report = simulate_partition(zone, "");
+    EXPECT_LT(report.get_number("/takeovers/commands/longest_gap_ms/max"), 1000) << zone;
+    move_count += report.get_value("/takeovers/planned_moves").get<int>();
+  }
+  EXPECT_EQ(move_count, 2);
+}
+
+TEST(ZoneTest, OperatorThatReachesOneOfThreeZonesStartsTakeover) {
+  int move_count = 0;
+  for (int zone = 0; zone < 3; ++zone) {
+    const Report report = simulate_partition(zone, ", start_s = 3.5");
+    EXPECT_GT(report.get_number("/takeovers/commands/delivered"), 50) << zone;
+    move_count += report.get_value("/takeovers/planned_moves").get<int>();
+  }
+  EXPECT_EQ(move_count, 2);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

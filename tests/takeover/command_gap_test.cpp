@@ -1,7 +1,6 @@
 #include "base/command_range.h"
 #include "takeover/lease/lease_server.h"
 #include "takeover/offline_robot.h"
-#include "takeover/operator/command_tracker.h"
 #include "takeover/support.h"
 
 namespace mpdgram::takeover {
@@ -18,10 +17,10 @@ class CommandGapTest : public testing::Test {
   CommandGapTest() { server.handle_event({{}, 1, Connected{}}); }
 
   EncodedMessage send_command() {
-    const Payload payload = to_payload("drive");
-    EncodedMessage command = tracker.encode_commands(link, {&payload, 1}, {}).front();
-    tracker.add_commands(link, tracker.get_command_count(), 1, {});
-    return command;
+    const StreamHeader header = stream.make_headers(now, RouteId{}, {}, 1).front();
+    stream.record_batch(now, RouteId{}, {}, 1);
+    return encode_control_message(
+        Command{kHolderSession, header.index, header, to_payload("drive")});
   }
   void receive_message(const EncodedMessage& message) {
     server.handle_delivery(
@@ -45,9 +44,7 @@ class CommandGapTest : public testing::Test {
                       .store_grant = [](const auto& /*grant*/) {}},
                      robot.get_endpoint(),
                      host};
-  OfflineStation station{now};
-  Link link{{station.get_endpoint(), LinkId{}}, "g"};
-  CommandTracker tracker{kHolderSession};
+  StreamSender stream;
 };
 
 TEST_F(CommandGapTest, LogsNoGapForCommandsThatPreviousProcessMayHaveGot) {

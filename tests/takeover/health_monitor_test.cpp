@@ -46,30 +46,6 @@ TEST_F(HealthMonitorTest, ToleratesOnePercent) {
   }
 }
 
-struct StreamCase {
-  StreamCounts counts;  ///< Per interval, of which one arrival is a status.
-  int expected_percent = 0;
-};
-
-TEST(HealthMonitorStreamTest, WeighsLossesByWhatTheirLegCarries) {
-  for (const auto& [counts, expected_percent] :
-       {StreamCase{{.arrived = 1, .unread = 198, .lost = 1}, 0},
-        StreamCase{{.arrived = 1, .unread = 179, .lost = 20}, 10},
-        StreamCase{{.arrived = 1, .unread = 198, .lost = 1, .robot_unconfirmed = 1}, 100},
-        StreamCase{{.arrived = 1, .lost = 1, .second_leg_gaps = 1, .gateway_unconfirmed = 1}, 100},
-        StreamCase{{.arrived = 9, .robot_unconfirmed = 8, .gateway_unconfirmed = 8}, 0},
-        StreamCase{{.arrived = 4, .unread = 500, .lost = 1, .second_leg_gaps = 1}, 20},
-        StreamCase{{.arrived = 1, .unread = 500, .lost = 3, .gateway_drops = 3}, 100}}) {
-    HealthMonitor monitor;
-    for (int index = 0; index < 50; ++index) {
-      monitor.count_offered(Direction::uplink, counts.arrived - 1);
-      monitor.count_stream(counts);
-      monitor.start_interval();
-    }
-    EXPECT_EQ(monitor.get_health().uplink.miss_percent, expected_percent) << counts.lost;
-  }
-}
-
 TEST(RelayedSendIdsTest, CountsOverlapWithRecentBatches) {
   RelayedSendIds ids;
   ids.add_batch(kStart, 10, 2);

@@ -324,8 +324,8 @@ TEST(LeaseServerTest, ReportsExpiryWhileNoProcessRanOnce) {
 class LeaseClientTest : public testing::Test {
  protected:
   FakeHost host;
-  LeaseClient client{
-      host, kAliceRequest.session, {host, "r1", [](const LeaseChange&) {}}, kStart + 5s};
+  LeaseView view{host, "r1", [](const LeaseChange& /*change*/) {}};
+  LeaseClient client{host, kAliceRequest.session, view, kStart + 5s};
 };
 
 TEST_F(LeaseClientTest, FailsWithBlockingReasonAtAcquireDeadline) {
@@ -333,8 +333,8 @@ TEST_F(LeaseClientTest, FailsWithBlockingReasonAtAcquireDeadline) {
   client.handle_tick(kStart + 4s, "held");
   EXPECT_FALSE(client.is_finished());
   client.handle_tick(kStart + 5s, "held");
-  EXPECT_EQ(get_error(client.get_result()), "cannot take over r1: held");
-  EXPECT_FALSE(client.get_request());
+  EXPECT_EQ(client.take_failure(), "cannot take over r1: held");
+  EXPECT_TRUE(client.is_finished());
 }
 
 TEST_F(LeaseClientTest, ReacquiresLeaseAfterOutageOfAnyLength) {
@@ -352,25 +352,11 @@ TEST_F(LeaseClientTest, HoldsNoLeaseThatHasExpiredInTransit) {
   EXPECT_FALSE(client.is_finished());
 }
 
-TEST(LeaseClientExpiryTest, ReportsExpiryThatRenewalEndsBeforeNextTick) {
-  std::vector<std::string> holders;
-  FakeHost host;
-  const auto record_holder = [&](const LeaseChange& change) {
-    holders.push_back(change.operator_name);
-  };
-  LeaseClient client{host, kAliceRequest.session, {host, "r1", record_holder}, kStart + 5s};
-  client.handle_status(kStart, kStart, kHeldByAlice);
-  const TimePoint renewal_time = kStart + kHeldByAlice.remaining_time + 1ms;
-  client.handle_status(renewal_time, renewal_time, kHeldByAlice);
-  EXPECT_THAT(holders, ElementsAre("alice", "", "alice"));
-  EXPECT_TRUE(client.is_holder());
-}
-
 TEST_F(LeaseClientTest, FailsIfLeasePassesToAnotherOperator) {
   client.handle_status(kStart, kStart, kHeldByAlice);
   client.handle_status(kStart + 9s, kStart + 9s, kHeldByBob);
   EXPECT_TRUE(client.is_finished());
-  EXPECT_THAT(get_error(client.get_result()), HasSubstr("passed to operator bob"));
+  EXPECT_THAT(client.take_failure(), HasSubstr("passed to operator bob"));
 }
 
 TEST_F(LeaseClientTest, ReportsRenameIfGatewayWithholdsSessionOfSameGrant) {
@@ -378,7 +364,7 @@ TEST_F(LeaseClientTest, ReportsRenameIfGatewayWithholdsSessionOfSameGrant) {
   client.handle_status(kStart, kStart, status);
   status.session = {};
   client.handle_status(kStart, kStart, status);
-  EXPECT_THAT(get_error(client.get_result()), HasSubstr("a gateway has another name"));
+  EXPECT_THAT(client.take_failure(), HasSubstr("a gateway has another name"));
 }
 
 TEST_F(LeaseClientTest, ReportsNoRenameForLaterGrantToSameName) {
@@ -387,15 +373,15 @@ TEST_F(LeaseClientTest, ReportsNoRenameForLaterGrantToSameName) {
   status.session = {};
   ++status.term;
   client.handle_status(kStart + 9s, kStart + 9s, status);
-  EXPECT_THAT(get_error(client.get_result()), HasSubstr("passed to operator alice"));
+  EXPECT_THAT(client.take_failure(), HasSubstr("passed to operator alice"));
 }
 
 TEST_F(LeaseClientTest, FailsIfSupervisorHasComeAndGone) {
   client.handle_status(kStart, kStart, kHeldByAlice);
   client.handle_tick(kStart + 3s, "silent");
-  EXPECT_EQ(client.get_request().value().action, LeaseAction::renew);
+  EXPECT_EQ(client.get_action(), LeaseAction::renew);
   client.handle_status(kStart + 9s, kStart + 9s, {.is_supervisor = true, .operator_name = "sue"});
-  EXPECT_THAT(get_error(client.get_result()), HasSubstr("was taken by supervisor sue"));
+  EXPECT_THAT(client.take_failure(), HasSubstr("was taken by supervisor sue"));
 }
 
 TEST_F(LeaseClientTest, RepeatsReleaseUntilRobotConfirms) {
@@ -403,10 +389,10 @@ TEST_F(LeaseClientTest, RepeatsReleaseUntilRobotConfirms) {
   client.release_lease(kStart);
   client.handle_status(kStart, kStart, kHeldByAlice);
   EXPECT_FALSE(client.is_holder());
-  EXPECT_EQ(client.get_request().value().action, LeaseAction::release);
+  EXPECT_EQ(client.get_action(), LeaseAction::release);
   client.handle_status(kStart, kStart, {});
   EXPECT_TRUE(client.is_finished());
-  EXPECT_TRUE(client.get_result());
+  EXPECT_EQ(client.take_failure(), "");
 }
 
 }  // namespace

@@ -15,21 +15,24 @@ class RobotSelectorTest : public testing::Test {
   void receive_answers(std::initializer_list<RobotIdentity> identities, Duration duration) {
     for (const TimePoint end = now + duration; now < end; now += 100ms) {
       for (const RobotIdentity& identity : identities) {
-        selector.record_status(now, now - 60ms, {.identity = identity});
+        selector.record_status(now, now - 60ms, {.identity = identity}, is_bound);
       }
     }
   }
 
   TimePoint now = kStart;
   RobotSelector selector;
+  bool is_bound = true;
 };
 
-TEST_F(RobotSelectorTest, SelectsNeitherOfTwoRobotsUntilOneStops) {
-  receive_answers({kOriginal, kClone}, 5s);
-  EXPECT_EQ(selector.get_selected_instance(), std::nullopt);
+TEST_F(RobotSelectorTest, ReportsTwoRobotsUntilOneStopsAndThenSelectsTheOther) {
+  is_bound = false;
+  receive_answers({kClone, kOriginal}, 5s);
   EXPECT_TRUE(selector.has_duplicate(now));
+  EXPECT_TRUE(selector.is_ambiguous());
   receive_answers({kOriginal}, 5s);
   EXPECT_EQ(selector.get_selected_instance(), kOriginal.instance);
+  EXPECT_FALSE(selector.has_duplicate(now) || selector.is_ambiguous());
 }
 
 TEST_F(RobotSelectorTest, WaitsForSilentRobotWhileItsDuplicatesAnswer) {

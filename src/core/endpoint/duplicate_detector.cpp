@@ -14,6 +14,7 @@ constexpr Duration kResetAnswerTimeout = 250ms;
 constexpr Duration kRequestAnswerMargin = 50ms;
 /// A running robot sends several keepalives in this time, so a longer silence needs no probe.
 constexpr Duration kMaxKeepaliveSilence = 1s;
+constexpr Duration kMaxOperatorKeepaliveSilence = 3s;
 /// A process that starts while its predecessor shuts down overlaps with it for up to this long. It
 /// repeats its Request at the second interval meanwhile.
 constexpr Duration kMaxSuccessorOverlap = 1s;
@@ -60,7 +61,8 @@ DuplicateDetector::Verdict DuplicateDetector::handle_request(TimePoint now, Time
   }
   // Unlike `now`, the arrival time does not count a stall of this gateway as the robot's silence.
   const TimePoint answer_time = connection_.get_last_answer_time();
-  const bool is_silent = arrival_time >= answer_time + kMaxKeepaliveSilence;
+  const bool is_silent = arrival_time >= answer_time + (is_operator_ ? kMaxOperatorKeepaliveSilence
+                                                                     : kMaxKeepaliveSilence);
   if (has_answered_since(other->probe_time)) {
     other->is_duplicate = true;
     if (!is_silent && now < other->first_time + kMaxSuccessorOverlap) {

@@ -18,7 +18,8 @@ class DuplicateDetector {
   };
 
   /// `connection` must outlive the detector.
-  explicit DuplicateDetector(connection::Connection& connection) : connection_(connection) {}
+  DuplicateDetector(connection::Connection& connection, bool is_operator)
+      : connection_(connection), is_operator_(is_operator) {}
 
   /// Robot only. `is_on_subflow`: the reset has come from where the peer answered that subflow.
   void handle_reset(TimePoint now, bool is_on_subflow);
@@ -46,6 +47,7 @@ class DuplicateDetector {
   }
 
   connection::Connection& connection_;
+  bool is_operator_;
   TimePoint duplicate_expiry_ = kDistantPast;
   TimePoint reset_time_ = kNever;              ///< Of the first reset since the latest verdict.
   std::vector<OtherProcess> other_processes_;  ///< The latest first.

@@ -27,6 +27,9 @@ std::optional<wire::HealthReport> HealthReportBuilder::poll_report(
   sample_time_ = now + (is_peer_overloaded ? kOverloadSampleInterval : kHealthSampleInterval);
   wire::HealthReport sample{gap_count, state.datagrams.refused};
   wire::HealthReport report = sample;
+  // Without a working path, the report would arrive only after the outage.
+  const bool has_working_path =
+      std::ranges::count(state.paths, PathStatus::active, &PathStatistics::status) > 0;
   for (const PathStatistics& path : state.paths) {
     const wire::UplinkFault* const previous = find_fault(latest_sample_, path.subflow_id);
     if (path.status == PathStatus::slow || path.status == PathStatus::lossy) {
@@ -35,10 +38,13 @@ std::optional<wire::HealthReport> HealthReportBuilder::poll_report(
     } else if (previous != nullptr &&
                (path.status == PathStatus::suspect || path.status == PathStatus::failed)) {
       sample.faults.push_back(*previous);  // A lossy path has these states from time to time.
+    } else if (path.status == PathStatus::failed && has_working_path) {
+      sample.faults.push_back({path.subflow_id, PathStatus::failed});
     } else {
       continue;
     }
-    if (previous != nullptr) {  // A fault in only one sample is a burst.
+    // Loss or delay in only one sample is a burst.
+    if (previous != nullptr || path.status == PathStatus::failed) {
       report.faults.push_back(sample.faults.back());
     }
   }

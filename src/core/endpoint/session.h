@@ -257,7 +257,7 @@ class Session {
   ServiceMeter service_meter_;
   TrafficMeter traffic_meter_;
   DepartureGate departure_gate_{connection_};
-  DuplicateDetector duplicates_{connection_};
+  DuplicateDetector duplicates_{connection_, is_operator_};
   connection::Connection connection_;
   std::optional<crypto::Tag> reset_token_;
   std::uint64_t peer_instance_;

@@ -11,7 +11,7 @@ constexpr Duration kIdleInterval = 5s;
 /// An idle robot probes one of its paths this often, to notice a gateway's failure in time.
 constexpr Duration kKeepaliveInterval = 300ms;
 /// An operator has an idle connection to every gateway, and adds this to the interval there.
-constexpr Duration kOperatorKeepaliveDelay = 700ms;
+constexpr Duration kOperatorKeepaliveDelay = 1200ms;
 
 /// An unanswered probe is repeated after a quarter of the silence so far, within these limits.
 constexpr Duration kMinRetryInterval = 40ms;

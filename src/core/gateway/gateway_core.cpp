@@ -158,8 +158,13 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
         [&](endpoint::Session& session) { session.set_application_channels(channels); });
   }
 
+  [[nodiscard]] std::size_t get_worker_index(PeerId robot) const override {
+    return listener_.get_worker_index(robot);
+  }
+
   void announce_operator(TimePoint now, PeerId robot, OperatorPresence presence,
                          Duration rtt) override {
+    listener_.set_searched(robot, presence == OperatorPresence::searching);
     get_sessions().modify_session(now, robots_[robot].standby_id, [&](endpoint::Session& session) {
       session.announce_operator(now, {presence, rtt});
     });

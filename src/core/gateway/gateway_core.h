@@ -66,6 +66,7 @@ class GatewayCore : public endpoint::EndpointCore {
   virtual void set_downlink_source(TimePoint now, PeerId robot, DownlinkSource source) = 0;
   virtual void set_application_channels(TimePoint now, PeerId robot,
                                         const ChannelSet& channels) = 0;
+  [[nodiscard]] virtual std::size_t get_worker_index(PeerId robot) const = 0;
   virtual void announce_operator(TimePoint now, PeerId robot, OperatorPresence presence,
                                  Duration rtt) = 0;
   virtual void list_readable_peers(std::vector<PeerId>& peers) const = 0;

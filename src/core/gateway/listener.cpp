@@ -113,6 +113,19 @@ TimePoint Listener::get_next_timeout() const {
   return std::min(half_open_.get_next_expiry_time(), load_.get_request_pacer().get_next_timeout());
 }
 
+void Listener::set_searched(PeerId robot, bool is_searched) {
+  const auto entry = query_ids_.find(robot);
+  if (is_searched && entry == query_ids_.end()) {
+    const ConnectionId id =
+        handshake::derive_operator_query_id(robots_.get_identity(robot).public_key);
+    query_ids_.emplace(robot, id);
+    searched_ids_.insert(id);
+  } else if (!is_searched && entry != query_ids_.end()) {
+    searched_ids_.erase(searched_ids_.find(entry->second));
+    query_ids_.erase(entry);
+  }
+}
+
 void Listener::stop_accepting() {
   is_accepting_ = false;
   half_open_.remove_expired_handshakes(kNever);
@@ -208,6 +221,10 @@ std::optional<DropReason> Listener::handle_probe(const Input& input) {
 
 /// A draining gateway stays silent, so that a searching robot prefers the others.
 std::optional<DropReason> Listener::handle_ping(const Input& input) {
+  if (handshake::is_operator_query(input.view) &&
+      !searched_ids_.contains(input.view.header.connection_id)) {
+    return std::nullopt;
+  }
   if (load_.get_request_pacer().is_lagging(input.now) &&
       !ping_limiter_.take_token(input.now, kLaggingPingLimit)) {
     return DropReason::rate_limited;

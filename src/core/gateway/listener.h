@@ -33,6 +33,11 @@ class Listener {
 
   /// Returns the peers that have opened a standby session since the previous call.
   [[nodiscard]] std::set<PeerId> take_arrived_peers() { return std::exchange(arrived_peers_, {}); }
+  [[nodiscard]] std::size_t get_worker_index(PeerId robot) const {
+    return handshake::derive_steering_byte(robots_.get_identity(robot).public_key) % worker_count_;
+  }
+  /// Sets whether the operator queries of `robot` get an answer.
+  void set_searched(PeerId robot, bool is_searched);
   void cancel_handshake(PeerId robot) { half_open_.remove_handshakes(robot); }
   /// Cancels all handshakes, and rejects later ones as `draining`.
   void stop_accepting();
@@ -102,6 +107,8 @@ class Listener {
   RateLimiter ping_limiter_;
   handshake::ReplyQueue replies_;
   std::set<PeerId> arrived_peers_;
+  std::map<PeerId, ConnectionId> query_ids_;  ///< Of the robots for which an operator searches.
+  std::multiset<ConnectionId> searched_ids_;  ///< The values of `query_ids_`.
 };
 
 }  // namespace mpdgram::gateway

@@ -44,7 +44,8 @@ void write_probe_option(wire::ByteWriter& writer) {
   wire::begin_option(OptionType::handshake, 0, writer);
 }
 
-/// The handshake option of a ping and its reply has one byte: `queue_delay` in milliseconds.
+/// The handshake option of a ping and its reply has one byte: `queue_delay` in milliseconds. A ping
+/// has no such delay, and a nonzero value makes it an operator query.
 HandshakePacket encode_ping_packet(const wire::PacketHeader& header, Duration queue_delay) {
   const std::array body{static_cast<std::byte>(
       std::clamp<Duration::rep>(queue_delay / std::chrono::milliseconds{1}, 0, UINT8_MAX))};
@@ -142,6 +143,11 @@ HandshakePacket encode_ping(ConnectionId id, PacketNumber number) {
   return encode_ping_packet(make_robot_header(PacketType::sync, id, number), {});
 }
 
+HandshakePacket encode_operator_query(ConnectionId id, PacketNumber number) {
+  return encode_ping_packet(make_robot_header(PacketType::sync, id, number),
+                            std::chrono::milliseconds{1});
+}
+
 HandshakePacket encode_ping_reply(const wire::PacketHeader& ping, Duration queue_delay) {
   return encode_ping_packet(make_reply_header(ping, PacketType::sync_ack, 0), queue_delay);
 }
@@ -204,6 +210,10 @@ bool is_probe(const wire::PacketView& view) {
 
 bool is_ping(const wire::PacketView& view) {
   return decode_ping_packet(view, PacketType::sync).has_value();
+}
+
+bool is_operator_query(const wire::PacketView& view) {
+  return decode_ping_packet(view, PacketType::sync) > Duration{};
 }
 
 std::optional<Duration> decode_ping_reply(const wire::PacketView& view) {

@@ -77,6 +77,9 @@ struct Rejection {
 [[nodiscard]] HandshakePacket encode_probe_reply(const wire::PacketHeader& probe);
 /// Returns a Sync that any gateway that accepts robots answers, without state.
 [[nodiscard]] HandshakePacket encode_ping(ConnectionId id, PacketNumber number);
+/// Returns a ping that a gateway answers only while an operator searches there for the robot with
+/// `id`, a result of derive_operator_query_id.
+[[nodiscard]] HandshakePacket encode_operator_query(ConnectionId id, PacketNumber number);
 /// `queue_delay` is for how long `ping` has waited in the gateway's socket.
 [[nodiscard]] HandshakePacket encode_ping_reply(const wire::PacketHeader& ping,
                                                 Duration queue_delay);
@@ -93,6 +96,7 @@ struct Rejection {
 [[nodiscard]] std::optional<Rejection> decode_rejection(const wire::PacketView& view);
 [[nodiscard]] bool is_probe(const wire::PacketView& view);
 [[nodiscard]] bool is_ping(const wire::PacketView& view);
+[[nodiscard]] bool is_operator_query(const wire::PacketView& view);
 /// Returns the `queue_delay` of encode_ping_reply, or nothing if `view` is another packet.
 [[nodiscard]] std::optional<Duration> decode_ping_reply(const wire::PacketView& view);
 [[nodiscard]] std::optional<Cookie> find_cookie(const wire::PacketView& view);

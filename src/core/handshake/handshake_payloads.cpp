@@ -110,6 +110,13 @@ std::uint8_t get_steering_byte(ConnectionId connection_id) {
   return static_cast<std::uint8_t>(static_cast<std::uint64_t>(connection_id) >> kSteeringByteShift);
 }
 
+ConnectionId derive_operator_query_id(const PublicKey& robot_key) {
+  const auto hash = crypto::compute_sha256({crypto::to_bytes("mpdgram query"), robot_key.bytes});
+  return ConnectionId{std::uint64_t{derive_steering_byte(robot_key)} << kSteeringByteShift |
+                      std::to_integer<std::uint64_t>(hash[0]) << 16U |
+                      std::to_integer<std::uint64_t>(hash[1]) << 8U | 1U};
+}
+
 ConnectionId draw_connection_id(std::uint8_t steering_byte, RandomSource& random) {
   const std::uint64_t random_bits = std::max<std::uint64_t>(random.draw_integer() >> 8U, 1);
   return ConnectionId{std::uint64_t{steering_byte} << kSteeringByteShift | random_bits};

@@ -141,6 +141,8 @@ struct OpenedResponse {
 /// worker, which therefore sees all epochs of the robot, under all of the gateway's keys.
 [[nodiscard]] std::uint8_t derive_steering_byte(const PublicKey& robot_key);
 [[nodiscard]] std::uint8_t get_steering_byte(ConnectionId connection_id);
+/// Returns the steering byte and two more bytes that depend on `robot_key`.
+[[nodiscard]] ConnectionId derive_operator_query_id(const PublicKey& robot_key);
 [[nodiscard]] ConnectionId draw_connection_id(std::uint8_t steering_byte, RandomSource& random);
 
 }  // namespace mpdgram::handshake

@@ -60,7 +60,9 @@ Connector::Connector(TimePoint now, const RobotCoreConfig& config, const LocalPa
       handover_(sessions),
       permanent_standby_(sessions),
       search_(config, paths, events, random),
-      placement_(search_.get_robot_key(), search_.get_gateways(), paths, random) {
+      placement_(search_.get_robot_key(), search_.get_gateways(), paths, random),
+      operator_locator_(search_.get_robot_key(), config.instance, search_.get_gateways(), paths,
+                        random) {
   search_.start(now, {.cause = cause_, .pings_first = true});
 }
 
@@ -69,6 +71,9 @@ std::optional<DropReason> Connector::handle_packet(TimePoint now, const Received
   if (handshake::decode_ping_reply(view)) {
     search_.handle_ping_reply(now, packet, view);
     placement_.handle_packet(now, packet, view);
+    if (const auto gateway = operator_locator_.handle_packet(now, packet, view)) {
+      relocate_standby(now, *gateway);
+    }
     return std::nullopt;
   }
   const auto setup = search_.handle_packet(now, packet, view);
@@ -105,6 +110,9 @@ void Connector::handle_timeout(TimePoint now) {
       }
     });
   }
+  if (const endpoint::Session* current = sessions_.find_session(current_id_)) {
+    operator_locator_.handle_timeout(now, *current);
+  }
   update_state(now);
   improve_placement(now);
   if (search_.handle_timeout(now) || permanent_standby_.handle_timeout(now)) {
@@ -118,7 +126,7 @@ void Connector::improve_placement(TimePoint now) {
   }
   const auto advice = placement_.handle_timeout(now, *sessions_.find_session(current_id_));
   // An operator that cannot reach the better gateways has the last word.
-  if (cause_ != SearchCause::none || operator_locator_.has_lost_contact()) {
+  if (cause_ != SearchCause::none || operator_locator_.needs_standby()) {
     return;
   }
   if (advice == PlacementMonitor::Advice::move_nearer) {
@@ -198,6 +206,7 @@ TimePoint Connector::get_next_timeout() const {
   return std::min({search_.get_next_timeout(), handover_.get_next_timeout(), activation_time_,
                    departure_time_, hold_.end_time, permanent_standby_.get_next_timeout(),
                    has_session ? placement_.get_next_timeout() : kNever,
+                   has_session ? operator_locator_.get_next_timeout() : kNever,
                    has_session ? policy_.get_next_timeout() : kNever});
 }
 
@@ -223,7 +232,7 @@ Duration Connector::get_transit_time() const {
 bool Connector::needs_permanent_standby(TimePoint now, const endpoint::Session& current) const {
   // A robot that sends nothing notices a failure only at a keepalive, so a standby would gain
   // little.
-  return (current.is_driven() && is_sending(now, current)) || operator_locator_.has_lost_contact();
+  return (current.is_driven() && is_sending(now, current)) || operator_locator_.needs_standby();
 }
 
 SearchCause Connector::determine_cause(TimePoint now) {
@@ -410,11 +419,14 @@ void Connector::check_standby_gateway(TimePoint now, const endpoint::Session& cu
 
 void Connector::follow_operator(TimePoint now) {
   const endpoint::Session* standby = permanent_standby_.find_session();
-  operator_locator_.observe_standby(now, standby, get_gateways().size());
+  operator_locator_.observe_sessions(now, sessions_.find_session(current_id_), standby);
   if (standby == nullptr || cause_ != SearchCause::none) {
     return;
   }
-  if (operator_locator_.is_searching_at(*standby)) {
+  // A drain would replace a standby whose answer is overdue.
+  const TimePoint move_time =
+      standby->get_answer_due_time() > now ? operator_locator_.get_move_time(*standby) : kNever;
+  if (now >= move_time) {
     policy_.handle_move_request(now, {wire::MoveCause::drain});
     change_cause(now, determine_cause(now));
     return;
@@ -422,12 +434,23 @@ void Connector::follow_operator(TimePoint now) {
   const TimePoint replacement_time =
       get_gateways().size() > 2 ? operator_locator_.get_replacement_time() : kNever;
   if (now < replacement_time) {
-    activation_time_ = replacement_time;
+    activation_time_ = std::min(move_time, replacement_time);
     return;
   }
   search_.skip_standby_gateway(standby->get_peer());
   permanent_standby_.abort_session(now);
-  operator_locator_.record_replacement();
+  operator_locator_.observe_sessions(now, sessions_.find_session(current_id_), nullptr);
+  change_cause(now, determine_cause(now));
+}
+
+void Connector::relocate_standby(TimePoint now, PeerId gateway) {
+  const endpoint::Session* standby = permanent_standby_.find_session();
+  if (is_stopped_ || (cause_ != SearchCause::none && cause_ != SearchCause::precaution) ||
+      (standby != nullptr && standby->get_peer() == gateway)) {
+    return;
+  }
+  search_.prefer_standby_gateway(gateway);
+  permanent_standby_.abort_session(now);
   change_cause(now, determine_cause(now));
 }
 

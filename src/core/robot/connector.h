@@ -35,8 +35,9 @@ class Connector {
   void stop(TimePoint now);
 
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer) {
-    const auto transmit = search_.poll_transmit(now, buffer);
-    return transmit ? transmit : placement_.poll_transmit(now, buffer);
+    auto transmit = search_.poll_transmit(now, buffer);
+    transmit = transmit ? transmit : placement_.poll_transmit(now, buffer);
+    return transmit ? transmit : operator_locator_.poll_transmit(now, buffer);
   }
   [[nodiscard]] TimePoint get_next_timeout() const;
 
@@ -54,7 +55,9 @@ class Connector {
   [[nodiscard]] Handover& get_handover() { return handover_; }
   [[nodiscard]] const Handover& get_handover() const { return handover_; }
   /// RobotCore documents these three.
-  void set_operator_contact(OperatorContact contact) { operator_locator_.set_contact(contact); }
+  void set_operator_contact(TimePoint now, OperatorContact contact) {
+    operator_locator_.set_contact(now, contact);
+  }
   void set_move_permitted(bool is_permitted) { is_move_permitted_ = is_permitted; }
   [[nodiscard]] const GatewayTable& get_gateways() const { return search_.get_gateways(); }
   [[nodiscard]] Epoch get_latest_epoch() const { return search_.get_latest_epoch(); }
@@ -87,6 +90,8 @@ class Connector {
   void improve_placement(TimePoint now);
   /// Moves to the permanent standby, or replaces it, if the operator needs that.
   void follow_operator(TimePoint now);
+  /// Opens the permanent standby at `gateway`, where an operator searches.
+  void relocate_standby(TimePoint now, PeerId gateway);
   void set_standby(TimePoint now, ConnectionId id);
   void announce_failover(TimePoint now);
   void abort_standby(TimePoint now);
@@ -117,9 +122,9 @@ class Connector {
   Departure departure_{sessions_};
   Handover handover_;
   PermanentStandby permanent_standby_;
-  OperatorLocator operator_locator_;
   GatewaySearch search_;
   PlacementMonitor placement_;
+  OperatorLocator operator_locator_;
 };
 
 }  // namespace mpdgram::robot

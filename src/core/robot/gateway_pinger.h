@@ -23,6 +23,8 @@ class GatewayPinger {
   /// The references must outlive the pinger.
   GatewayPinger(const PublicKey& robot_key, const LocalPaths& paths, RandomSource& random);
 
+  /// Makes every ping an operator query. Its identifier is public, so `secret` protects the answer.
+  void use_operator_queries(const PublicKey& robot_key, std::uint64_t secret);
   /// Queues a ping to each address of `gateways`, on `path_id` or else on every path.
   void queue_pings(std::span<const PeerId> gateways, unsigned round,
                    std::optional<PathId> path_id = std::nullopt);
@@ -41,7 +43,9 @@ class GatewayPinger {
     TimePoint send_time = kNever;  ///< kNever before the transmission and after the answer.
   };
 
-  std::vector<Ping> pings_;  ///< Indexed by sequence number.
+  std::vector<Ping> pings_;  ///< Indexed by sequence number, from `first_number_` on.
+  PacketNumber first_number_ = 0;
+  bool sends_operator_queries_ = false;
   std::size_t sent_count_ = 0;
   ConnectionId id_{};
   std::uint8_t steering_byte_;

@@ -78,9 +78,9 @@ void GatewaySearch::start(TimePoint start_time, const SearchGoal& goal) {
     }
     members_.next_index = next_migration_offer_index_;
   }
-  if (const auto skipped = std::exchange(skipped_gateway_, std::nullopt)) {
-    members_.next_index =
-        std::ranges::find(members_.gateways, *skipped) - members_.gateways.begin() + 1;
+  if (const auto start = std::exchange(next_start_, std::nullopt)) {
+    members_.next_index = std::ranges::find(members_.gateways, start->first) -
+                          members_.gateways.begin() + start->second;
   }
   start_time_ = std::min(start_time_, start_time);
   members_.next_time = std::min(members_.next_time, start_time + get_first_candidate_delay());

@@ -56,7 +56,9 @@ class GatewaySearch {
   /// Contacts `gateway` no earlier than between one and two times `delay` from `now`.
   void defer_gateway(TimePoint now, PeerId gateway, Duration delay);
   /// Makes the next search begin after `gateway`, so that consecutive standbys visit every member.
-  void skip_standby_gateway(PeerId gateway) { skipped_gateway_ = gateway; }
+  void skip_standby_gateway(PeerId gateway) { next_start_ = {gateway, 1}; }
+  /// Makes the next search begin at `gateway`.
+  void prefer_standby_gateway(PeerId gateway) { next_start_ = {gateway, 0}; }
   /// Retransmits at once, and restarts the backoff.
   void handle_path_change(TimePoint now);
   /// Ends the handshakes with retired gateways.
@@ -150,7 +152,7 @@ class GatewaySearch {
   /// Each migration offer continues in `members_` where the previous one ended.
   std::size_t next_migration_offer_index_ = 0;
   std::pair<PeerId, wire::MoveCause> migration_offer_origin_;  ///< Of the latest one.
-  std::optional<PeerId> skipped_gateway_;
+  std::optional<std::pair<PeerId, std::size_t>> next_start_;  ///< A member, and an offset from it.
   std::map<PeerId, TimePoint> retry_times_;
   Epoch next_epoch_;
   Epoch epoch_limit_ = UINT64_MAX;

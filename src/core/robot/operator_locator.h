@@ -1,57 +1,61 @@
 #pragma once
 
-#include "core/endpoint/session.h"
+#include "core/robot/gateway_pinger.h"
+#include "core/robot/gateway_table.h"
 
 namespace mpdgram::robot {
 
-/// Compares a robot's own contact with its operator to what a standby's gateway reports.
+/// Finds the gateway at which an operator searches for the robot, because it cannot reach the
+/// robot's own (journal/operator-partition.md). Gateways answer its queries without
+/// authentication, so an answer only selects the permanent standby, whose report decides.
 class OperatorLocator {
  public:
-  void set_contact(OperatorContact contact) {
-    contact_ = contact;
-    replacement_count_ = 0;
-  }
-  /// Call it after every input to a session. `standby` is the permanent one, or null.
-  void observe_standby(TimePoint now, const endpoint::Session* standby, std::size_t gateway_count) {
-    const bool is_absent =
-        standby != nullptr && standby->get_connection().is_established() && is_missing_at(*standby);
-    // A failover is slower during a replacement, so only one pass over the gateways is fast.
-    const bool has_untried_gateway = replacement_count_ + 2 < gateway_count;
-    const Duration timeout =
-        has_lost_contact() && has_untried_gateway ? kSearchAbsenceTimeout : kAbsenceTimeout;
-    replacement_time_ = is_absent ? std::min(replacement_time_, now + timeout) : kNever;
-  }
-  void record_replacement() {
-    replacement_time_ = kNever;
-    ++replacement_count_;
-  }
+  /// The references must outlive the locator.
+  OperatorLocator(const PublicKey& robot_key, std::uint64_t instance, const GatewayTable& gateways,
+                  const LocalPaths& paths, RandomSource& random);
 
-  [[nodiscard]] bool has_lost_contact() const { return contact_ == OperatorContact::lost; }
+  void set_contact(TimePoint now, OperatorContact contact);
+  /// Call it after every input to a session. `standby` is the permanent one. Either may be null.
+  void observe_sessions(TimePoint now, const endpoint::Session* current,
+                        const endpoint::Session* standby);
+  /// Returns the gateway that should have the permanent standby, if `packet` has revealed one.
+  [[nodiscard]] std::optional<PeerId> handle_packet(TimePoint now, const ReceivedPacket& packet,
+                                                    const wire::PacketView& view);
+  void handle_timeout(TimePoint now, const endpoint::Session& current);
+  [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer) {
+    return pinger_.poll_transmit(now, buffer);
+  }
+  [[nodiscard]] TimePoint get_next_timeout() const { return query_time_; }
+
+  [[nodiscard]] bool needs_standby() const {
+    return contact_ == OperatorContact::lost || responder_;
+  }
   /// Returns true if a move to `standby` would leave the operator behind.
-  [[nodiscard]] bool is_missing_at(const endpoint::Session& standby) const {
-    return contact_ != OperatorContact::none && get_presence(standby) == OperatorPresence::absent;
-  }
-  /// Returns true if only a move to `standby` can restore the contact. Loss on the operator's own
-  /// links affects both gateways, and is no reason.
-  [[nodiscard]] bool is_searching_at(const endpoint::Session& standby) const {
-    return has_lost_contact() && get_presence(standby) == OperatorPresence::searching;
-  }
+  [[nodiscard]] bool is_missing_at(const endpoint::Session& standby) const;
+  /// Returns from when only a move to `standby` can give an operator contact. Loss on the
+  /// operator's own links affects both gateways, and is no reason.
+  [[nodiscard]] TimePoint get_move_time(const endpoint::Session& standby) const;
   /// Returns from when the permanent standby should be at another gateway.
   [[nodiscard]] TimePoint get_replacement_time() const { return replacement_time_; }
 
  private:
-  /// An operator contacts a restarted gateway within 1 s.
-  static constexpr Duration kAbsenceTimeout = std::chrono::milliseconds{1500};
-  /// While no command arrives, the robot waits only for two of the operator's requests.
-  static constexpr Duration kSearchAbsenceTimeout = std::chrono::milliseconds{220};
+  void restart_queries(TimePoint now);
+  [[nodiscard]] std::vector<PeerId> list_targets(PeerId current_gateway);
 
-  [[nodiscard]] static OperatorPresence get_presence(const endpoint::Session& standby) {
-    return standby.get_connection().get_operator_notice().presence;
-  }
-
-  OperatorContact contact_ = OperatorContact::none;
+  OperatorContact contact_ = OperatorContact::unsupported;
+  std::optional<ConnectionId> current_id_;
+  TimePoint query_time_ = kNever;
+  std::size_t round_count_ = 0;  ///< Since restart_queries.
+  std::size_t next_target_index_ = 0;
+  /// The gateway that has answered a query. No query follows until `query_time_`.
+  std::optional<PeerId> responder_;
+  /// Since when, without contact, a gateway has said that an operator searches.
+  TimePoint evidence_time_ = kNever;
+  bool is_searching_at_standby_ = false;
   TimePoint replacement_time_ = kNever;
-  std::size_t replacement_count_ = 0;  ///< Since `contact_` was set.
+  const GatewayTable& gateways_;
+  const LocalPaths& paths_;
+  GatewayPinger pinger_;
 };
 
 }  // namespace mpdgram::robot

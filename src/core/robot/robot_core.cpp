@@ -110,8 +110,8 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
     connector_.get_handover().set_relay_delay(delay);
   }
 
-  void set_operator_contact(OperatorContact contact) override {
-    connector_.set_operator_contact(contact);
+  void set_operator_contact(TimePoint now, OperatorContact contact) override {
+    connector_.set_operator_contact(now, contact);
   }
   [[nodiscard]] bool awaits_old_applications() const override {
     return connector_.get_handover().awaits_old_applications();

@@ -102,7 +102,7 @@ class RobotCore : public InitiatorCore {
   [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
   /// Returns what the current gateway has announced. It is empty without a connection.
   [[nodiscard]] virtual wire::Capabilities get_peer_capabilities() const = 0;
-  virtual void set_operator_contact(OperatorContact contact) = 0;
+  virtual void set_operator_contact(TimePoint now, OperatorContact contact) = 0;
   virtual void set_move_permitted(bool is_permitted) = 0;
   /// See Handover::awaits_old_applications.
   [[nodiscard]] virtual bool awaits_old_applications() const = 0;

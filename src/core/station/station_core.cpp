@@ -62,8 +62,15 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
           now,
           static_cast<double>(transmit->size + get_ip_udp_header_size(transmit->route.remote)));
     }
-    for (auto link = changing_links_.begin(); !transmit && link != changing_links_.end(); ++link) {
-      transmit = get_link(*link).poll_transmit(now, buffer);
+    for (auto id = changing_links_.begin(); !transmit && id != changing_links_.end();) {
+      GatewayLink& link = get_link(*id);
+      transmit = link.poll_transmit(now, buffer);
+      if (transmit || link.find_session() != nullptr) {
+        ++id;
+      } else {
+        waiting_links_.emplace(link.get_next_timeout(), *id);
+        id = changing_links_.erase(id);
+      }
     }
     return transmit ? transmit : learner_.poll_transmit(now, buffer);
   }
@@ -73,7 +80,7 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
     for (const LinkId link : changing_links_) {
       timeout = std::min(timeout, get_link(link).get_next_timeout());
     }
-    return timeout;
+    return waiting_links_.empty() ? timeout : std::min(timeout, waiting_links_.begin()->first);
   }
 
   [[nodiscard]] std::size_t get_link_count() const override { return links_.size(); }
@@ -82,7 +89,8 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
   }
 
   [[nodiscard]] LinkStatus get_link_status(TimePoint now, LinkId link) const override {
-    LinkStatus status{get_link(link).get_gateway(), get_link(link).is_listed()};
+    LinkStatus status{get_link(link).get_gateway(), get_link(link).is_listed(),
+                      get_link(link).find_session() != nullptr};
     if (const endpoint::Session* session = find_connected_session(link)) {
       status.is_responsive = session->get_connection().count_responsive_paths(now) > 0;
       status.rtt = session->get_connection().get_rtt_range().min;
@@ -125,6 +133,7 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
   void set_path(TimePoint now, PathId path_id, const robot::LocalPath& path) override {
     if (const auto entry = paths_.find(path_id); entry == paths_.end() || entry->second != path) {
       paths_[path_id] = path;
+      resume_links(kNever);
       for (GatewayLink& link : links_) {
         link.handle_path_change(now, path_id);
       }
@@ -220,6 +229,7 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
       result = DropReason::unknown_connection;
     }
     const std::optional<DropReason> unknown_result = result;
+    resume_links(kNever);
     for (const LinkId link : changing_links_) {
       if (const auto reason = get_link(link).handle_packet(now, packet, view);
           reason != unknown_result) {
@@ -232,7 +242,7 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
   void handle_session_input(TimePoint now, const endpoint::Session& session) {
     const LinkId id = get_link_id(session.get_peer());
     GatewayLink& link = get_link(id);
-    if (!link.is_steady()) {
+    if (link.find_session() != nullptr && !link.is_steady()) {
       changing_links_.insert(id);
     }
     // A gateway whose key and address have both changed has two links, which supersede each other.
@@ -255,13 +265,25 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
     }
   }
 
-  /// Takes constant time while all links are steady.
+  /// Moves the waiting links whose timers expire by `time` to `changing_links_`.
+  void resume_links(TimePoint time) {
+    while (!waiting_links_.empty() && waiting_links_.begin()->first <= time) {
+      changing_links_.insert(waiting_links_.extract(waiting_links_.begin()).value().second);
+    }
+  }
+
+  /// Takes constant time while all links are steady or waiting.
   void update_links(TimePoint now) {
+    resume_links(now);
     exchange_list(now, std::nullopt);
     if (std::exchange(is_scan_due_, false) || get_sessions().get_live_count() != session_count_) {
       scan_time_ = now + kScanInterval;
+      std::vector<bool> is_waiting(links_.size());
+      for (const auto& [time, link] : waiting_links_) {
+        is_waiting[static_cast<std::size_t>(link)] = true;
+      }
       for (std::size_t index = 0; index < links_.size(); ++index) {
-        if (!links_[index].is_steady()) {
+        if (!is_waiting[index] && !links_[index].is_steady()) {
           changing_links_.insert(static_cast<LinkId>(index));
         }
       }
@@ -292,6 +314,7 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
   }
 
   void set_gateways(TimePoint now, std::span<const robot::KnownGateway> gateways) {
+    resume_links(kNever);
     std::set<LinkId> changed_links;
     for (std::size_t index = 0; index < gateways.size(); ++index) {
       const auto& [identity, state, placement] = gateways[index];
@@ -332,6 +355,7 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
 
   void stop_connecting() {
     begin_closing();
+    resume_links(kNever);
     std::ranges::for_each(links_, &GatewayLink::stop);
   }
 
@@ -344,8 +368,11 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
   std::deque<robot::KnownGateway> gateways_;  ///< By PeerId.
   std::vector<LinkId> link_ids_;              ///< By PeerId.
   std::deque<GatewayLink> links_;
-  std::set<LinkId> changing_links_;  ///< Has every link that is not steady, after a scan.
-  std::size_t session_count_ = 0;    ///< After the latest update_links.
+  std::set<LinkId>
+      changing_links_;  ///< Has every link that is neither steady nor waiting, after a scan.
+  /// The links that have no session and no packet to send, by their timers.
+  std::set<std::pair<TimePoint, LinkId>> waiting_links_;
+  std::size_t session_count_ = 0;  ///< After the latest update_links.
   SendId next_send_id_ = 0;  ///< For all links, because the log identifies a refusal by it alone.
   bool is_scan_due_ = false;
   TimePoint scan_time_ = kDistantPast;

@@ -244,11 +244,13 @@ struct ReaderNotice {
 /// A fault of a subflow's uplink.
 struct UplinkFault {
   std::uint16_t subflow_id = 0;
-  PathStatus status = PathStatus::slow;  ///< `slow` or `lossy`.
+  PathStatus status = PathStatus::slow;  ///< `slow`, `lossy` or `failed`.
   std::uint8_t loss_percent = 0;
 
   [[nodiscard]] bool is_valid() const {
-    return (status == PathStatus::slow || status == PathStatus::lossy) && loss_percent <= 100;
+    return (status == PathStatus::slow || status == PathStatus::lossy ||
+            status == PathStatus::failed) &&
+           loss_percent <= 100;
   }
   using Fields = FieldList<Field<1, &UplinkFault::subflow_id>, Field<2, &UplinkFault::status>,
                            Field<3, &UplinkFault::loss_percent>>;

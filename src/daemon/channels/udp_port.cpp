@@ -95,6 +95,7 @@ class UdpPort final : public ApplicationPort {
     update_timer();
   }
 
+  [[nodiscard]] bool names_peers() const override { return shared_ != nullptr; }
   [[nodiscard]] ChannelSet get_read_channels(PeerId /*peer*/) const override { return channels_; }
 
   void add_readiness(ChannelReadiness& readiness) override {

@@ -160,7 +160,11 @@ SettingSpecs list_settings(OperatorServiceConfig& config) {
       concatenate_specs(
           list_client_settings(config, config.endpoint, any_number),
           {{"timeout_s", optional, store_duration<seconds>(config.acquire_timeout, 0.1, 86400),
-            "SECONDS", "How long to wait for the robot's lease (default: 5)"}}));
+            "SECONDS", "How long to wait for the robot's lease (default: 5)"},
+           {"command_channel_offset", optional,
+            store_value(config.command_channel_offset, parse_channel_id), "NUMBER",
+            "Show the driver's commands on channel N of an observed robot as channel N + "
+            "NUMBER"}}));
 }
 
 Result<void> complete_config(GatewayServiceConfig& config) {
@@ -196,9 +200,13 @@ Result<void> complete_config(OperatorServiceConfig& config) {
         *state_home / fmt::format("mpdgram/operator-{:02x}",
                                   fmt::join(std::span{key.bytes}.first(kKeyPrefixSize), ""));
   }
-  return parse_peer_name(config.robot_name).and_then([&](const auto&) {
+  if (config.command_channel_offset == 0) {
+    return make_error("command_channel_offset must be above the robots' channels, and so not 0");
+  }
+  return config.robot_name ? check_all(parse_peer_name(*config.robot_name)).and_then([&] {
     return check_config(config);
-  });
+  })
+                           : check_config(config);
 }
 
 }  // namespace mpdgram::daemon

@@ -74,8 +74,9 @@ struct RobotServiceConfig : ServiceConfig {
 };
 
 struct OperatorServiceConfig : ServiceConfig {
-  RobotConfig endpoint;  ///< The template of one endpoint per gateway.
-  std::string robot_name;
+  RobotConfig endpoint;
+  std::optional<std::string> robot_name;         ///< Without one, local clients choose the robots.
+  ChannelId command_channel_offset = UINT8_MAX;  ///< See takeover::StationConfig.
   /// Exceeds the default lease duration, so that the lease of a crashed operator expires first.
   Duration acquire_timeout = std::chrono::seconds{5};
 };

@@ -20,6 +20,8 @@ class ApplicationPort {
   [[nodiscard]] virtual int get_descriptor() const = 0;
   virtual void handle_readable() = 0;
 
+  /// Returns false if an application of this port cannot say which peer it means.
+  [[nodiscard]] virtual bool names_peers() const { return true; }
   /// Returns the channels on which an application receives from `peer`.
   [[nodiscard]] virtual ChannelSet get_read_channels(PeerId peer) const = 0;
   /// Returns a number that increases whenever those channels may have changed for any peer.

@@ -14,7 +14,9 @@ Result<void> PortSet::add_port(std::unique_ptr<ApplicationPort> port) {
 ChannelSet PortSet::get_read_channels(PeerId peer) const {
   ChannelSet channels;
   for (const auto& port : ports_) {
-    channels |= port->get_read_channels(to_port_peer(peer));
+    if (const auto port_peer = to_port_peer(*port, peer)) {
+      channels |= port->get_read_channels(*port_peer);
+    }
   }
   return channels;
 }
@@ -48,9 +50,14 @@ void PortSet::prefetch_peers(std::span<const PeerId> peers) const {
 }
 
 void PortSet::write_delivery(Delivery delivery, std::string_view peer_name) {
-  delivery.peer = to_port_peer(delivery.peer);
+  const PeerId peer = delivery.peer;
   bool has_port = false;
   for (const auto& port : ports_) {
+    const auto port_peer = to_port_peer(*port, peer);
+    if (!port_peer) {
+      continue;
+    }
+    delivery.peer = *port_peer;
     if (port->get_read_channels(delivery.peer)[delivery.channel]) {
       port->write_delivery(delivery, peer_name);
       has_port = true;
@@ -59,20 +66,44 @@ void PortSet::write_delivery(Delivery delivery, std::string_view peer_name) {
     }
   }
   if (!has_port) {
-    if (!has_single_peer_) {  // An unread command is a miss, but an unwatched camera is not.
+    if (mode_ == Peers::many) {  // An unread command is a miss, but an unwatched camera is not.
       delivery.receipt.mark_unread();
     }
-    get_counters(delivery.peer).count_drops(ChannelDropReason::unconfigured_channel);
+    get_counters(to_port_peer(peer)).count_drops(ChannelDropReason::unconfigured_channel);
     log_message(LogLevel::warning, "{}: dropped a datagram, because channel {} is not configured",
                 peer_name, delivery.channel);
   }
 }
 
 void PortSet::handle_event(Event event, std::string_view peer_name) {
-  event.peer = to_port_peer(event.peer);
-  for (const auto& port : ports_) {
-    port->handle_event(event, peer_name);
+  const PeerId peer = event.peer;
+  if (peer == selected_peer_ && std::holds_alternative<Connected>(event.detail)) {
+    selected_epoch_ = event.epoch;
+  } else if (peer == selected_peer_ && std::holds_alternative<Reset>(event.detail)) {
+    selected_epoch_ = 0;
   }
+  for (const auto& port : ports_) {
+    if (const auto port_peer = to_port_peer(*port, peer)) {
+      event.peer = *port_peer;
+      port->handle_event(event, peer_name);
+    }
+  }
+}
+
+void PortSet::select_peer(PeerId peer, Epoch epoch, std::string_view peer_name) {
+  if (mode_ != Peers::selected || std::exchange(selected_peer_, peer) == peer) {
+    return;
+  }
+  for (const auto& port : ports_) {
+    if (!port->names_peers() && selected_epoch_ != 0) {
+      port->handle_event({kOnlyPeer, selected_epoch_, Reset{ResetReason::closed}}, selected_name_);
+    }
+    if (!port->names_peers() && epoch != 0) {
+      port->handle_event({kOnlyPeer, epoch, Connected{}}, peer_name);
+    }
+  }
+  selected_epoch_ = epoch;
+  selected_name_ = peer_name;
 }
 
 SendId PortSet::record_transmission(SendToken token, const DatagramPosition& position,

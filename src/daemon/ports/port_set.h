@@ -17,11 +17,12 @@ inline constexpr std::uint64_t kPortTokenCount = 16;
 /// Connects the service of one worker to all of its applications.
 class PortSet {
  public:
-  /// With `single`, the ports see every delivery and event as one of kOnlyPeer.
-  enum class Peers : std::uint8_t { single, many };
+  /// With `single`, the ports see every delivery and event as one of kOnlyPeer. With `selected`,
+  /// a port that names no peers sees only that of select_peer, as kOnlyPeer, and the others all.
+  enum class Peers : std::uint8_t { single, selected, many };
 
   PortSet(PeerSender& sender, io::Poller& poller, Peers peers)
-      : sender_(sender), poller_(poller), has_single_peer_(peers == Peers::single) {}
+      : sender_(sender), poller_(poller), mode_(peers) {}
 
   [[nodiscard]] Result<void> add_port(std::unique_ptr<ApplicationPort> port);
 
@@ -37,6 +38,9 @@ class PortSet {
   /// Passes `delivery` to each port that has its channel, or counts a drop if there is none.
   void write_delivery(Delivery delivery, std::string_view peer_name);
   void handle_event(Event event, std::string_view peer_name);
+  /// Ends the selected peer's connection for the ports that name no peers, and starts that of
+  /// `peer` if `epoch` is not 0. kOnlyPeer selects none.
+  void select_peer(PeerId peer, Epoch epoch, std::string_view peer_name);
   /// A TransmissionObserver.
   SendId record_transmission(SendToken token, const DatagramPosition& position, SendId send_id = 0);
   /// Must follow each run of write_delivery and handle_event calls.
@@ -49,7 +53,7 @@ class PortSet {
   [[nodiscard]] std::vector<ClientSnapshot> list_clients() const;
 
   // Called by the ports.
-  [[nodiscard]] bool has_single_peer() const { return has_single_peer_; }
+  [[nodiscard]] bool has_single_peer() const { return mode_ != Peers::many; }
   [[nodiscard]] SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options);
   [[nodiscard]] SendRate get_send_rate(PeerId peer) const { return sender_.get_send_rate(peer); }
   /// Returns the payload bytes that send_batch has accepted from all ports.
@@ -64,12 +68,22 @@ class PortSet {
   };
 
   [[nodiscard]] PeerId to_port_peer(PeerId peer) const {
-    return has_single_peer_ ? kOnlyPeer : peer;
+    return mode_ == Peers::single ? kOnlyPeer : peer;
+  }
+  /// Returns nothing if `port` does not see `peer`.
+  [[nodiscard]] std::optional<PeerId> to_port_peer(const ApplicationPort& port, PeerId peer) const {
+    if (mode_ != Peers::selected || port.names_peers()) {
+      return to_port_peer(peer);
+    }
+    return peer == selected_peer_ ? std::optional{kOnlyPeer} : std::nullopt;
   }
 
   PeerSender& sender_;
   io::Poller& poller_;
-  bool has_single_peer_;
+  Peers mode_;
+  PeerId selected_peer_ = kOnlyPeer;
+  Epoch selected_epoch_ = 0;  ///< Of its connection, or 0.
+  std::string selected_name_;
   absl::node_hash_map<PeerId, PeerTotals> peers_;
   std::vector<std::unique_ptr<ApplicationPort>> ports_;
 };

@@ -4,6 +4,9 @@
 #include "base/error.h"
 #include "daemon/channels/udp_port.h"
 #include "daemon/clients/client_port.h"
+#include "daemon/common/logging.h"
+#include "daemon/config/peer_file.h"
+#include "daemon/config/setting_parsers.h"
 #include "daemon/services/services.h"
 #include "daemon/services/supervisor.h"
 #include "daemon/takeover/link_monitor.h"
@@ -14,7 +17,7 @@
 #include "runtime/log/log_config.h"
 #include "runtime/log/state_lock.h"
 #include "takeover/lease_policy.h"
-#include "takeover/operator/takeover_client.h"
+#include "takeover/operator/operator_station.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -41,31 +44,33 @@ Result<std::unique_ptr<api::InternalStation>> open_station(RobotConfig config) {
   return api::open_socket_station(config, io::Clock{});
 }
 
-takeover::TakeoverConfig make_takeover_config(const OperatorServiceConfig& config,
-                                              StreamEpochStore& epoch_store) {
+takeover::StationConfig make_station_config(const OperatorServiceConfig& config,
+                                            StreamEpochStore& epoch_store) {
   Duration max_lifetime = config.channels.empty() ? kMaxLifetime : kMinLifetime;
   for (const ChannelConfig& channel : config.channels) {
     max_lifetime = std::max(max_lifetime, channel.send_options.lifetime);
   }
-  return {
-      config.robot_name,        takeover::SessionId{driver::SystemRandomSource{}.draw_integer()},
-      config.acquire_timeout,   max_lifetime,
-      epoch_store.load_epoch(), std::bind_front(&StreamEpochStore::store_epoch, &epoch_store)};
+  return {config.acquire_timeout, max_lifetime, config.command_channel_offset,
+          epoch_store.load_epoch(config.robot_name.value_or("")),
+          std::bind_front(&StreamEpochStore::store_epoch, &epoch_store)};
 }
 
-/// Connects an operator's applications to one robot, through whichever gateway has the robot.
-class OperatorService final : public Service, public PeerSender {
+/// Connects an operator's applications to the robots that it drives and observes. The UDP channels
+/// belong to the driven robot. With OperatorServiceConfig::robot_name, so do the clients, and the
+/// service ends with that robot's takeover.
+class OperatorService final : public Service, public PeerSender, public DaemonControl {
  public:
   OperatorService(const OperatorServiceConfig& config, io::Poller& poller, io::Timer timer,
-                  std::unique_ptr<api::InternalStation> station)
-      : timer_(std::move(timer)),
-        station_(std::move(station)),
-        ports_(*this, poller, PortSet::Peers::single),
-        epoch_store_(config.endpoint, config.robot_name),
-        takeover_(io::read_host_time(), make_takeover_config(config, epoch_store_), *station_,
-                  host_) {
+                  std::unique_ptr<api::InternalStation> endpoint)
+      : has_one_robot_(config.robot_name.has_value()),
+        timer_(std::move(timer)),
+        endpoint_(std::move(endpoint)),
+        ports_(*this, poller, has_one_robot_ ? PortSet::Peers::single : PortSet::Peers::selected),
+        epoch_store_(config.endpoint),
+        station_(make_station_config(config, epoch_store_), *endpoint_, host_) {
+    robots_.front().name = config.robot_name.value_or("");
     // A client learns the position of a command in its takeover, not in a connection.
-    station_->set_transmission_observer(
+    endpoint_->set_transmission_observer(
         [](SendToken token, const DatagramPosition& /*position*/, SendId send_id) {
           return make_logged_send_id(token, send_id);
         });
@@ -73,39 +78,87 @@ class OperatorService final : public Service, public PeerSender {
 
   [[nodiscard]] Result<void> open_sockets(const OperatorServiceConfig& config, io::Poller& poller) {
     return check_all(
-        poller.add_descriptor(timer_.get_descriptor(), kTakeoverTimerToken),
-        poller.add_descriptor(station_->get_descriptor(), kEndpointToken),
-        add_udp_port(ports_, config.channels),
-        add_client_port(ports_, get_client_socket_path(config), ipc::PeerKind::leased_robot,
-                        [robot = Peer{config.robot_name}](PeerId) { return robot; }));
+               poller.add_descriptor(timer_.get_descriptor(), kTakeoverTimerToken),
+               poller.add_descriptor(endpoint_->get_descriptor(), kEndpointToken),
+               add_udp_port(ports_, config.channels),
+               add_client_port(
+                   ports_, get_client_socket_path(config),
+                   has_one_robot_ ? ipc::PeerKind::leased_robot : ipc::PeerKind::chosen_robots,
+                   [this](PeerId peer) { return Peer{get_robot(peer).name}; },
+                   has_one_robot_ ? nullptr : this))
+        .and_then([&] { return has_one_robot_ ? acquire_lease(kOnlyPeer) : Result<void>{}; });
   }
 
   void handle_readable(std::uint64_t token) override {
     if (token < kPortTokenCount) {
       ports_.handle_readable(token);
-      takeover_.announce_readers();
-      return;
-    }
-    if (token == kTakeoverTimerToken) {
-      takeover_.handle_timeout(io::read_host_time());
+      station_.announce_readers();
+    } else if (token == kTakeoverTimerToken) {
+      timer_expiry_ = kDistantPast;
+      station_.handle_timeout(io::read_host_time());
     } else {
-      process_station();
+      process_endpoint(
+          *endpoint_,
+          [&](const Delivery& delivery) {
+            links_.handle_delivery();
+            station_.handle_delivery(delivery);
+          },
+          [&](const Event& event) {
+            station_.handle_event(event);
+            links_.handle_event(event);
+          });
     }
-    if (const TimePoint expiry = takeover_.get_next_timeout();
-        std::exchange(timer_expiry_, expiry) != expiry) {
-      timer_.set_expiry(io::read_host_time(), expiry);
-    }
-    ports_.flush();
+    flush_output();
   }
 
-  SendResult send_batch(PeerId /*peer*/, Batch batch, const SendOptions& options) override {
+  Result<void> change_access(ipc::AccessAction action, std::string_view robot_name) override {
+    using enum ipc::AccessAction;
+    if (is_stopping_) {
+      return make_error(ErrorCode::not_connected, "the daemon is stopping");
+    }
+    if (action == release_lease && robot_name.empty()) {
+      station_.release_lease();
+      return {};
+    }
+    return parse_peer_name(robot_name).and_then([&](const auto& /*name*/) -> Result<void> {
+      const auto [entry, is_new] =
+          peers_.try_emplace(std::string{robot_name}, static_cast<PeerId>(robots_.size()));
+      if (is_new) {
+        robots_.push_back({entry->first});
+      }
+      const PeerId peer = entry->second;
+      if (action == acquire_lease) {
+        return this->acquire_lease(peer);
+      }
+      if (action != observe && station_.find_robot(peer) == nullptr) {
+        ports_.handle_event({peer, 0, AccessChange{}}, robot_name);
+      } else if (action == release_lease) {
+        station_.release_lease(peer);
+      } else {
+        return station_.set_observing(peer, robot_name, action == observe);
+      }
+      return {};
+    });
+  }
+
+  SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
+    if (!has_one_robot_ && decode_token(options.token).kind == PortKind::udp) {
+      // What an application has sent earlier may have been meant for the previous robot.
+      if (options.capture_time <= grant_time_) {
+        return ports_.reject_without_lease(peer, batch);
+      }
+      peer = station_.get_driven_robot();
+    }
+    const takeover::RobotClient* const robot = station_.find_robot(peer);
     // A larger batch is refused, and its entries would evict those of transmitted commands.
-    const std::size_t entry_count = batch.size() <= kMaxBatchSize ? batch.size() : 0;
-    DatagramPosition position = takeover_.get_next_command_position();
+    const std::size_t entry_count =
+        robot != nullptr && batch.size() <= kMaxBatchSize ? batch.size() : 0;
+    DatagramPosition position =
+        robot != nullptr ? robot->get_next_command_position() : DatagramPosition{};
     for (std::size_t index = 0; index < entry_count; ++index, position.sequence += 1) {
       ports_.record_transmission(advance_token(options.token, index), position);
     }
-    const SendResult result = takeover_.send_commands(batch, options);
+    const SendResult result = station_.send_commands(peer, batch, options);
     if (!result) {
       // The next command gets the same number. The newest entry goes first, which frees its slot.
       for (std::size_t count = entry_count; count > 0; --count) {
@@ -114,65 +167,149 @@ class OperatorService final : public Service, public PeerSender {
     }
     return result;
   }
-  [[nodiscard]] SendRate get_send_rate(PeerId /*peer*/) const override {
-    return takeover_.get_main_link().endpoint.get_send_rate();
+  [[nodiscard]] SendRate get_send_rate(PeerId peer) const override {
+    return endpoint_->get_send_rate(get_link_id(peer));
   }
 
   void handle_tick(TimePoint now) override {
-    takeover_.handle_tick(now);
-    ports_.flush();
-    if (takeover_.get_lease().is_finished() && !std::exchange(is_closing_, true)) {
-      station_->close();
+    station_.handle_tick(now);
+    flush_output();
+    const auto has_lease = [](const auto& entry) {
+      return entry.second.get_access().lease != AccessState::none;
+    };
+    if ((is_stopping_ || has_one_robot_) &&
+        std::ranges::none_of(station_.get_robots(), has_lease) &&
+        !std::exchange(is_closing_, true)) {
+      endpoint_->close();
       handle_readable(kEndpointToken);  // Without a connection, its last events are due now.
     }
   }
 
   std::optional<Snapshot> poll_snapshot(TimePoint now) override {
     Snapshot snapshot = links_.make_snapshot(now);
-    snapshot.channel_totals = ports_.copy_counters(kOnlyPeer);
+    for (std::size_t index = 0; index < robots_.size(); ++index) {
+      add_counters(snapshot.channel_totals, ports_.copy_counters(static_cast<PeerId>(index)));
+    }
     snapshot.clients = ports_.list_clients();
-    LinkId link{};
-    for (PeerSnapshot& peer : std::exchange(snapshot.peers, {})) {
-      const bool is_main = link == takeover_.get_main_link().endpoint.get_id();
-      if (is_main) {
-        peer.channels = snapshot.channel_totals;
-        peer.operator_name = takeover_.get_lease().get_holder_name();
-        peer.takeover = takeover_.get_diagnosis(now);
+    const PeerId driven_peer = station_.get_driven_robot();
+    const auto main_index = static_cast<std::size_t>(get_link_id(driven_peer));
+    snapshot.peers[main_index].channels = snapshot.channel_totals;
+    for (const auto& [peer, robot] : station_.get_robots()) {
+      const takeover::Link* const link = robot.get_link();
+      const RobotSnapshot& entry = snapshot.robots.emplace_back(RobotSnapshot{
+          robot.get_name(), robot.get_access(), link != nullptr ? link->get_name() : "",
+          robot.get_holder_name(), get_robot(peer).link_quality, robot.get_diagnosis(now)});
+      if (peer == driven_peer && entry.access.lease != AccessState::none) {
+        snapshot.peers[main_index].operator_name = entry.operator_name;
+        snapshot.peers[main_index].takeover = entry.diagnosis;
       }
-      if (is_main || !links_.is_removed(link)) {
-        snapshot.peers.push_back(std::move(peer));
+    }
+    std::ranges::sort(snapshot.robots, {}, &RobotSnapshot::name);
+    for (std::size_t index = snapshot.peers.size(); index-- > 0;) {
+      if (index != main_index && links_.is_removed(static_cast<LinkId>(index))) {
+        snapshot.peers.erase(snapshot.peers.begin() + static_cast<std::ptrdiff_t>(index));
       }
-      link = LinkId{static_cast<std::uint32_t>(link) + 1};
     }
     return snapshot;
   }
 
-  void close() override { takeover_.release_lease(io::read_host_time()); }
-  [[nodiscard]] bool is_closed() const override { return station_->is_closed(); }
-  [[nodiscard]] Result<void> get_result() const { return takeover_.get_lease().get_result(); }
+  void close() override {
+    is_stopping_ = true;
+    station_.release_lease();
+  }
+  [[nodiscard]] bool is_closed() const override { return endpoint_->is_closed(); }
+  [[nodiscard]] const Result<void>& get_result() const { return result_; }
 
  private:
-  void process_station() {
-    process_endpoint(
-        *station_,
-        [&](const Delivery& delivery) {
-          links_.handle_delivery();
-          takeover_.handle_delivery(delivery);
-        },
-        [&](const Event& event) {
-          takeover_.handle_event(event);
-          links_.handle_event(event);
-        });
+  struct RobotState {
+    std::string name;
+    std::optional<LinkQuality> link_quality;
+    AccessState lease = AccessState::none;
+  };
+
+  class EventHost final : public PortHost {
+   public:
+    explicit EventHost(OperatorService& service)
+        : PortHost(service.ports_, service.ports_.get_counters(kOnlyPeer)), service_(service) {}
+
+    void write_event(const Event& event, std::string_view peer_name) override {
+      service_.follow_event(event);
+      PortHost::write_event(event, peer_name);
+    }
+
+   private:
+    OperatorService& service_;
+  };
+
+  [[nodiscard]] RobotState& get_robot(PeerId peer) {
+    return robots_.at(static_cast<std::size_t>(peer));
+  }
+  /// Returns the first link until the robot has answered.
+  [[nodiscard]] LinkId get_link_id(PeerId peer) const {
+    const takeover::RobotClient* const robot = station_.find_robot(peer);
+    return robot != nullptr && robot->get_link() != nullptr ? robot->get_link()->id : LinkId{};
   }
 
+  [[nodiscard]] Result<void> acquire_lease(PeerId peer) {
+    return station_.acquire_lease(peer, get_robot(peer).name,
+                                  takeover::SessionId{driver::SystemRandomSource{}.draw_integer()});
+  }
+
+  void follow_event(const Event& event) {
+    RobotState& robot = get_robot(event.peer);
+    if (const auto* quality = std::get_if<LinkQuality>(&event.detail)) {
+      robot.link_quality = *quality;
+    } else if (std::holds_alternative<Reset>(event.detail) ||
+               event.detail == EventDetail{Reachability{false}}) {
+      robot.link_quality.reset();
+    } else if (const auto* access = std::get_if<AccessChange>(&event.detail)) {
+      follow_access(event, *access, std::exchange(robot.lease, access->lease));
+    }
+  }
+
+  void follow_access(const Event& event, const AccessChange& access, AccessState previous_lease) {
+    const bool has_lease = access.lease != AccessState::none;
+    if (!has_lease && previous_lease != AccessState::none && !access.error.empty()) {
+      if (has_one_robot_) {
+        result_ = make_error("{}", access.error);
+      } else {
+        log_message(LogLevel::warning, "{}", access.error);
+      }
+    }
+    if (event.peer == station_.get_driven_robot()) {
+      ports_.select_peer(has_lease ? event.peer : kOnlyPeer, has_lease ? event.epoch : Epoch{},
+                         get_robot(event.peer).name);
+      if (access.lease != AccessState::active) {
+        grant_time_ = kNever;
+      } else if (previous_lease != AccessState::active) {
+        grant_time_ = io::read_host_time();
+      }
+    }
+  }
+
+  void flush_output() {
+    if (const TimePoint expiry = station_.get_next_timeout();
+        std::exchange(timer_expiry_, expiry) != expiry) {
+      timer_.set_expiry(io::read_host_time(), expiry);
+    }
+    ports_.flush();
+  }
+
+  bool has_one_robot_;
   io::Timer timer_;
   TimePoint timer_expiry_ = kNever;
-  std::unique_ptr<api::InternalStation> station_;
-  LinkMonitor links_{*station_};
+  std::unique_ptr<api::InternalStation> endpoint_;
+  LinkMonitor links_{*endpoint_};
+  /// By PeerId. Without `has_one_robot_`, kOnlyPeer is no robot, but that of the UDP channels.
+  std::deque<RobotState> robots_{1};
+  std::map<std::string, PeerId> peers_;
   PortSet ports_;
-  PortHost host_{ports_, ports_.get_counters(kOnlyPeer)};
+  EventHost host_{*this};
   StreamEpochStore epoch_store_;
-  takeover::TakeoverClient takeover_;
+  takeover::OperatorStation station_;
+  TimePoint grant_time_ = kNever;  ///< When the driven robot's lease became active, if it is.
+  Result<void> result_;
+  bool is_stopping_ = false;
   bool is_closing_ = false;
 };
 

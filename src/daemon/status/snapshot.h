@@ -67,6 +67,16 @@ struct PeerSnapshot {
   DatagramCounters reported;  ///< On a gateway: see InternalGateway::get_reported_counters.
 };
 
+/// A robot that an operator drives or observes.
+struct RobotSnapshot {
+  std::string name;
+  AccessChange access;
+  std::string gateway_name;                 ///< Empty until the robot has answered.
+  std::string operator_name;                ///< The holder of its lease, if any.
+  std::optional<LinkQuality> link_quality;  ///< Empty while it is silent.
+  takeover::TakeoverDiagnosis diagnosis;
+};
+
 struct Snapshot {
   TimePoint time;
   Statistics totals;  ///< The connections and paths are in `peers` instead.
@@ -75,7 +85,8 @@ struct Snapshot {
   std::vector<ClientSnapshot> clients;  ///< Every worker has all of them.
   std::deque<LinkUsage> link_usage;     ///< A deque grows without moving its elements.
   ArrivalCounters arrivals;
-  Duration cpu_time{};  ///< Of the worker's thread.
+  Duration cpu_time{};                ///< Of the worker's thread.
+  std::vector<RobotSnapshot> robots;  ///< Only on an operator.
   // Only on a gateway:
   RobotCounters robot_totals;
   gateway::ServiceStates service_states;  ///< Every worker has the same.

@@ -1,5 +1,6 @@
 #include "daemon/status/status_json.h"
 
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "base/duration_math.h"
@@ -102,6 +103,38 @@ Json convert_peer(const PeerReport& peer) {
           {"removed_paths", snapshot.removed_paths}};
 }
 
+Json convert_robot(const RobotSnapshot& robot) {
+  const auto convert_name = [](const std::string& name) {
+    return name.empty() ? Json{} : Json(name);
+  };
+  const LinkQuality quality = robot.link_quality.value_or(LinkQuality{});
+  std::vector<std::string> causes = robot.diagnosis.causes;
+  Json paths = Json::array();
+  for (const auto& [name, status, rtt, loss_ratio] : quality.paths) {
+    const bool is_path_faulty = is_faulty({.status = status});
+    if (is_path_faulty) {
+      causes.push_back(fmt::format("path {} {}", name, to_string(status)));
+    }
+    paths.push_back({{"name", name},
+                     {"status", to_string(status)},
+                     {"is_faulty", is_path_faulty},
+                     {"rtt_ms", describe_milliseconds(rtt)},
+                     {"loss_ratio", loss_ratio}});
+  }
+  const Health health = causes.empty() ? Health::ok : Health::degraded;
+  return {{"name", robot.name},
+          {"health", to_string(robot.diagnosis.is_down ? Health::down : health)},
+          {"causes", causes},
+          {"lease", to_string(robot.access.lease)},
+          {"observation", to_string(robot.access.observation)},
+          {"operator", convert_name(robot.operator_name)},
+          {"gateway", convert_name(robot.gateway_name)},
+          {"send_rate_bits_per_second", quality.bits_per_second},
+          {"robot_rtt_ms", describe_milliseconds(quality.robot_rtt)},
+          {"operator_rtt_ms", describe_milliseconds(quality.operator_rtt)},
+          {"paths", std::move(paths)}};
+}
+
 Json convert_clients(const std::vector<ClientSnapshot>& clients) {
   Json entries = Json::array();
   for (const ClientSnapshot& client : clients) {
@@ -171,6 +204,11 @@ std::string format_status_json(const StatusReport& report) {
                 {"channels", convert_counters(report.channel_totals)},
                 {"clients", convert_clients(report.clients)},
                 {"peers", std::move(peers)}};
+  if (report.identity.role == DaemonRole::operator_station) {
+    Json& robots = document["robots"] = Json::array();
+    std::ranges::transform(report.snapshots.front()->robots, std::back_inserter(robots),
+                           convert_robot);
+  }
   visit_endpoint_statistics(make_statistic_writer(document), totals);
   if (report.gateway) {
     add_gateway_members(report, document);

@@ -191,6 +191,32 @@ std::string format_paths(std::span<const Json> peers, const std::string& peer_ti
   return format_table(rows);
 }
 
+/// Returns the robots of an operator, and their paths if `shows_paths`.
+std::string format_robots(const Json& robots, bool shows_paths) {
+  std::vector<Row> rows{
+      {"ROBOT", "HEALTH", "LEASE", "OBSERVATION", "OPERATOR", "GATEWAY", "RTT", "RATE", "CAUSE"}};
+  std::vector<Row> path_rows{{"ROBOT", "PATH", "STATUS", "RTT", "LOSS"}};
+  for (const Json& robot : robots) {
+    rows.push_back(
+        {get_text(robot, "name"), get_text(robot, "health"), get_text(robot, "lease"),
+         get_text(robot, "observation"), get_text(robot, "operator"), get_text(robot, "gateway"),
+         fmt::format("{:.0f} + {:.0f} ms", get_number(robot, "robot_rtt_ms"),
+                     get_number(robot, "operator_rtt_ms")),
+         fmt::format("{:.1f} Mbit/s", get_number(robot, "send_rate_bits_per_second") / 1e6),
+         escape_text(fmt::format("{}", fmt::join(robot.at("causes").get<Row>(), "; ")))});
+    for (const Json& path : robot.at("paths")) {
+      if (shows_paths || robot.at("lease") != "none") {
+        path_rows.push_back({get_text(robot, "name"), get_text(path, "name"),
+                             get_text(path, "status"),
+                             fmt::format("{:.1f} ms", get_number(path, "rtt_ms")),
+                             fmt::format("{:.1f}%", 100 * get_number(path, "loss_ratio"))});
+      }
+    }
+  }
+  return (rows.size() > 1 ? format_table(rows) : "") +
+         (path_rows.size() > 1 ? format_table(path_rows) : "");
+}
+
 std::string format_clients(const Json& clients) {
   std::vector<Row> rows{{"CLIENT PID", "UID", "STATE", "SENT", "DELIVERED", "EXPIRED", "CHANNELS"}};
   for (const Json& client : clients) {
@@ -218,6 +244,12 @@ std::string format_text(const Json& status, const StatusViewOptions& options) {
 
   std::string text = format_summary(status);
   text += format_membership(status.at("gateway_list"), options.max_peer_count);
+  if (status.contains("robots")) {
+    text += format_robots(status.at("robots"), options.shows_paths || !options.robot_name.empty());
+    if (!options.robot_name.empty()) {
+      return text;
+    }
+  }
   if (is_fleet_view) {
     text += format_zones(status) + format_fleet_summary(status.at("peers"));
   }
@@ -241,11 +273,13 @@ Result<std::string> format_status(std::string_view document, const StatusViewOpt
   try {
     Json status = Json::parse(document);
     if (!options.robot_name.empty()) {
-      auto& peers = status.at("peers").get_ref<Json::array_t&>();
+      const bool is_operator = status.contains("robots");
+      auto& peers = status.at(is_operator ? "robots" : "peers").get_ref<Json::array_t&>();
       std::erase_if(peers, [&](const Json& peer) { return peer.at("name") != options.robot_name; });
       if (peers.empty()) {
-        return make_error("robot {} has had no connection to this daemon in the last minute",
-                          quote_text(options.robot_name));
+        return make_error("robot {} {}", quote_text(options.robot_name),
+                          is_operator ? "is neither driven nor observed by this daemon"
+                                      : "has had no connection to this daemon in the last minute");
       }
     }
     return options.is_json ? status.dump(-1, ' ', true) + '\n' : format_text(status, options);

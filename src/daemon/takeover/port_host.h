@@ -7,7 +7,7 @@
 namespace mpdgram::daemon {
 
 /// Connects takeover logic to a worker's applications, counters and standard error.
-class PortHost final : public takeover::Host {
+class PortHost : public takeover::Host {
  public:
   /// `counters` receives the drops of the takeover logic itself.
   PortHost(PortSet& ports, ChannelCounters& counters) : ports_(ports), counters_(counters) {}

@@ -127,8 +127,6 @@ void LeaseServer::handle_event(const Event& event) {
     const auto relayed_count = relayed_ids_.count_members(report->first_send_id, report->count);
     if (report->outcome == Outcome::refused) {
       count_refusal(report->refusal_reason, relayed_count);
-    } else if (may_be_lost(*report)) {
-      drops_.count_drops(Direction::uplink, MissCause::lost, relayed_count);
     }
     pending_outcome_count_ -= report->first_token != 0 ? report->count : 0;
     if (shutdown_deadline_ != kNever) {
@@ -167,6 +165,9 @@ void LeaseServer::handle_tick(TimePoint now) {
     observed_channels_ = std::exchange(next_observed_channels_, {});
   }
   handle_timeout(now);
+  if (auto link_quality = links_.poll_report(robot_, epoch_)) {
+    send_status(now, std::move(link_quality));
+  }
   repeat_status(now);
   continue_shutdown(now);
 }
@@ -239,6 +240,7 @@ SendRate LeaseServer::get_send_rate() const {
 void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
                                  const LeaseRequest& request) {
   is_status_due_ = is_status_due_ && delivery.epoch != epoch_;
+  links_.handle_request(now);
   control_options_ = make_control_options(delivery.deadline - delivery.capture_time);
   const auto age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
   request_age_ = age - std::min(age, request.gateway_age);
@@ -345,13 +347,14 @@ void LeaseServer::repeat_status(TimePoint now) {
   }
 }
 
-void LeaseServer::send_status(TimePoint now) {
+void LeaseServer::send_status(TimePoint now, std::optional<LinkQuality> link_quality) {
   status_time_ = now;
   LeaseStatus status = lease_.get_status(now);
   if (status.is_held()) {
     announced_expiry_ = now + status.remaining_time;
   }
   status.request_age = request_age_;
+  status.link_quality = std::move(link_quality);
   status.has_duplicate = now < displacement_expiry_;
   status.first_epoch = first_epoch_;
   status.uplink_lifetime = std::chrono::floor<Milliseconds>(config_.uplink_lifetime);

@@ -7,6 +7,7 @@
 #include "takeover/lease/command_recorder.h"
 #include "takeover/lease/downlink_writer.h"
 #include "takeover/lease/lease.h"
+#include "takeover/lease/link_reporter.h"
 #include "takeover/lease/move_coordinator.h"
 #include "takeover/lease/relayed_send_ids.h"
 #include "takeover/lease_policy.h"
@@ -77,7 +78,7 @@ class LeaseServer {
   void count_refusal(RefusalReason reason, std::uint64_t count);
   [[nodiscard]] std::uint32_t get_sequence_excess() const;
   void repeat_status(TimePoint now);
-  void send_status(TimePoint now);
+  void send_status(TimePoint now, std::optional<LinkQuality> link_quality = std::nullopt);
   bool send_message(const ControlMessage& message);
 
   LeaseServerConfig config_;
@@ -95,6 +96,7 @@ class LeaseServer {
   bool is_stream_inherited_ = false;
   StreamSender uplink_;
   MoveCoordinator moves_{robot_};
+  LinkReporter links_;
   CommandRecorder recorder_{robot_, config_.identity.instance};
   HealthReporter health_{host_, "robot"};
   std::optional<SendRate> operator_rate_;

@@ -3,8 +3,9 @@
 namespace mpdgram::takeover {
 namespace {
 
-/// Five consecutive requests.
-constexpr Duration kContactTimeout = std::chrono::milliseconds{500};
+/// Three and five consecutive requests.
+constexpr Duration kContactTimeout = std::chrono::milliseconds{300};
+constexpr Duration kPreemptionTimeout = std::chrono::milliseconds{500};
 /// A robot looks for its operator at other gateways for this long after the lease has expired.
 constexpr Duration kOperatorSearchTimeout = std::chrono::seconds{10};
 
@@ -15,7 +16,7 @@ void MoveCoordinator::handle_holder_request(TimePoint now, const LeaseRequest& r
 }
 
 void MoveCoordinator::set_preemption_pending(TimePoint now, bool is_pending) {
-  preemption_end_time_ = is_pending ? now + kContactTimeout : TimePoint::min();
+  preemption_end_time_ = is_pending ? now + kPreemptionTimeout : TimePoint::min();
 }
 
 void MoveCoordinator::update_state(TimePoint now, bool is_held, bool has_grant) {

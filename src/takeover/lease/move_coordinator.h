@@ -24,7 +24,7 @@ class MoveCoordinator {
  private:
   api::InternalRobot& robot_;
   bool is_move_permitted_ = true;
-  OperatorContact contact_ = OperatorContact::none;
+  OperatorContact contact_ = OperatorContact::unsupported;
   TimePoint preemption_end_time_ = TimePoint::min();
   TimePoint contact_time_ = TimePoint::min();  ///< When the holder last had contact.
   TimePoint held_time_ = TimePoint::min();     ///< When the lease was last held.

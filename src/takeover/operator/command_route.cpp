@@ -19,7 +19,7 @@ void CommandRoute::set_link(Link& link, bool is_planned_move) {
   if (link_ != &link) {
     previous_link_ = is_planned_move ? link_ : nullptr;
     link_ = &link;
-    overlap_end_time_ = link.endpoint.get_time() + kMaxOverlap;
+    overlap_end_time_ = link.station.get_time() + kMaxOverlap;
   }
 }
 
@@ -27,11 +27,11 @@ bool CommandRoute::must_stay(const Substream& substream) const {
   const LongBatch& batch = substream.long_batch;
   return previous_link_ != nullptr && batch.link == previous_link_ &&
          batch.lifetime > substream.min_lifetime && previous_link_->is_reachable &&
-         link_->endpoint.get_time() < std::min(batch.deadline, overlap_end_time_);
+         link_->station.get_time() < std::min(batch.deadline, overlap_end_time_);
 }
 
 bool CommandRoute::release_previous_link() {
-  if (previous_link_ == nullptr || previous_link_->endpoint.has_queued_datagrams() ||
+  if (previous_link_ == nullptr || previous_link_->has_queued_datagrams() ||
       std::ranges::any_of(substreams_,
                           [this](const auto& entry) { return must_stay(entry.second); })) {
     return false;

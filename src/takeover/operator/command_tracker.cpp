@@ -3,87 +3,86 @@
 #include <algorithm>
 
 namespace mpdgram::takeover {
-namespace {
 
-/// Adds `command` to the last of `ranges`, or as a new range with the other members of `range`.
-template <typename Range>
-void append_command(std::vector<Range>& ranges, Range range, SendId send_id, const auto& command) {
-  if (!ranges.empty()) {
-    if (Range& last = ranges.back(); last.first_send_id + last.count == send_id &&
-                                     last.first_sequence + last.count == command.sequence &&
-                                     advance_token(last.first_token, last.count) == command.token) {
-      ++last.count;
-      return;
-    }
-  }
-  range.first_send_id = send_id;
-  range.count = 1;
-  range.first_sequence = command.sequence;
-  range.first_token = command.token;
-  ranges.push_back(range);
-}
-
-}  // namespace
-
-std::vector<EncodedMessage> CommandTracker::encode_commands(const Link& link, Batch batch,
-                                                            const SendOptions& options) const {
+SendResult CommandTracker::send_commands(const Link& link, Batch batch,
+                                         const SendOptions& options) {
+  const TimePoint now = link.station.get_time();
   std::vector<EncodedMessage> commands;
   for (const StreamHeader& header :
-       stream_.make_headers(link.endpoint.get_time(), link.route, options, batch.size())) {
+       stream_.make_headers(now, link.get_route(), options, batch.size())) {
     const std::size_t index = commands.size();
     commands.push_back(
         encode_control_message(Command{session_, command_count_ + index, header, batch[index]}));
   }
-  return commands;
-}
-
-void CommandTracker::add_commands(const Link& link, SendId first_send_id, std::size_t count,
-                                  const SendOptions& options) {
-  const TimePoint deadline = link.compute_deadline(options);
-  LinkCommands& commands = links_[&link];
-  for (std::size_t index = 0; index < count; ++index) {
-    commands[first_send_id + index] = {get_next_sequence() + index,
-                                       advance_token(options.token, index), deadline};
-  }
-  command_count_ += count;
-  stream_.record_batch(link.endpoint.get_time(), link.route, options, count);
-  latest_deadline_ = std::max(latest_deadline_, deadline);
-  deadlines_.emplace_back(latest_deadline_, command_count_);
-}
-
-std::vector<OutcomeReport> CommandTracker::handle_report(const Link& link,
-                                                         const OutcomeReport& report) {
-  std::vector<OutcomeReport> reports;
-  LinkCommands& commands = links_[&link];
-  const auto end = commands.lower_bound(report.first_send_id + report.count);
-  for (auto entry = commands.lower_bound(report.first_send_id); entry != end; ++entry) {
-    entry->second.has_outcome = true;
-    append_command(reports, report, entry->first, entry->second);
-  }
-  return reports;
-}
-
-std::vector<LossHint> CommandTracker::handle_hint(const Link& link, const LossHint& hint) {
-  std::vector<LossHint> hints;
-  LinkCommands& commands = links_[&link];
-  const auto end = commands.lower_bound(hint.first_send_id + hint.count);
-  for (auto entry = commands.lower_bound(hint.first_send_id); entry != end; ++entry) {
-    append_command(hints, hint, entry->first, entry->second);
-  }
-  return hints;
-}
-
-std::vector<OutcomeReport> CommandTracker::abandon_commands(const Link* link) {
-  std::vector<OutcomeReport> reports;
-  for (const auto& [send_id, command] : std::exchange(links_[link], {})) {
-    if (!command.has_outcome) {
-      append_command(reports, OutcomeReport{.outcome = Outcome::unknown}, send_id, command);
+  SendOptions link_options = options;
+  link_options.channel = kControlChannel;
+  link_options.subchannel = get_substream_id(options.channel, options.subchannel);
+  const SendResult result = link.station.send_batch(
+      link.id, std::vector<Payload>{commands.begin(), commands.end()}, link_options);
+  if (result) {
+    const TimePoint deadline = link.compute_deadline(options);
+    for (std::size_t index = 0; index < batch.size(); ++index, ++command_count_) {
+      links_[link.id][*result + index] = {get_next_sequence(), advance_token(options.token, index),
+                                          deadline};
     }
+    stream_.record_batch(link.station.get_time(), link.get_route(), options, batch.size());
+    latest_deadline_ = std::max(latest_deadline_, deadline);
+    deadlines_.emplace_back(latest_deadline_, command_count_);
   }
-  return reports;
+  return result;
 }
 
-PendingCommands CommandTracker::get_pending_commands(Epoch epoch) const {
+template <typename Range>
+std::uint64_t CommandTracker::write_ranges(const Link& link, const Range& range) {
+  constexpr bool kIsOutcome = std::is_same_v<Range, OutcomeReport>;
+  std::vector<Range> parts;
+  auto& commands = links_[link.id];
+  const auto end = commands.lower_bound(range.first_send_id + range.count);
+  for (auto entry = commands.lower_bound(range.first_send_id); entry != end; ++entry) {
+    auto& [send_id, command] = *entry;
+    if (kIsOutcome && std::exchange(command.has_outcome, true)) {
+      continue;
+    }
+    if (parts.empty() || parts.back().first_send_id + parts.back().count != send_id ||
+        parts.back().first_sequence + parts.back().count != command.sequence ||
+        advance_token(parts.back().first_token, parts.back().count) != command.token) {
+      Range& part = parts.emplace_back(range);
+      part.first_send_id = send_id;
+      part.count = 0;
+      part.first_sequence = command.sequence;
+      part.first_token = command.token;
+    }
+    ++parts.back().count;
+  }
+  std::uint64_t count = 0;
+  for (const Range& part : parts) {
+    if constexpr (kIsOutcome) {
+      if (part.outcome == Outcome::unknown) {
+        link.record_event(encode_command_range(
+            {events_.get_epoch(), part.first_sequence, part.first_send_id, part.count,
+             host_.get_logged_send_id(part.first_token, part.first_send_id)}));
+      }
+    }
+    events_.write_event(part);
+    count += part.count;
+  }
+  return count;
+}
+
+std::uint64_t CommandTracker::handle_feedback(const Link& link, const Event& event) {
+  if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
+    return write_ranges(link, *report);
+  }
+  const auto* const hint = std::get_if<LossHint>(&event.detail);
+  return hint != nullptr ? write_ranges(link, *hint) : 0;
+}
+
+void CommandTracker::abandon_commands(const Link& link) {
+  write_ranges(link, OutcomeReport{.count = UINT64_MAX, .outcome = Outcome::unknown});
+  links_.erase(link.id);
+}
+
+SequenceNumber CommandTracker::find_first_pending() const {
   SequenceNumber first_sequence = get_next_sequence();
   for (const auto& [link, commands] : links_) {
     const auto pending =
@@ -92,8 +91,18 @@ PendingCommands CommandTracker::get_pending_commands(Epoch epoch) const {
       first_sequence = std::min(first_sequence, pending->second.sequence);
     }
   }
-  return {get_command_sequence(session_, 0), epoch, first_sequence,
-          get_next_sequence() - first_sequence};
+  return first_sequence;
+}
+
+void CommandTracker::record_pending_commands(const Link& link) {
+  const SequenceNumber first_sequence = find_first_pending();
+  const PendingCommands commands{get_command_sequence(session_, 0), events_.get_epoch(),
+                                 first_sequence, get_next_sequence() - first_sequence};
+  // The first record needs a connection, which names the operator.
+  if ((link.is_connected || recorded_commands_) &&
+      std::exchange(recorded_commands_, commands) != commands) {
+    link.record_event(encode_pending_commands(commands));
+  }
 }
 
 void CommandTracker::remove_old_commands(TimePoint now) {
@@ -105,11 +114,14 @@ void CommandTracker::remove_old_commands(TimePoint now) {
   }
 }
 
-std::uint64_t CommandTracker::count_expired_commands(TimePoint now) {
+void CommandTracker::describe_commands(TimePoint now, LeaseRequest& request) {
   for (; !deadlines_.empty() && deadlines_.front().first < now; deadlines_.pop_front()) {
     expired_count_ = deadlines_.front().second;
   }
-  return expired_count_;
+  request.session = session_;
+  request.command_count = command_count_;
+  request.state.expired_command_count = expired_count_;
+  request.state.progress = stream_.collect_progress(now);
 }
 
 }  // namespace mpdgram::takeover

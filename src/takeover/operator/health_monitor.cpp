@@ -14,24 +14,7 @@ constexpr std::size_t kUnsettledIntervalCount = 2;
 /// With less of the lifetime left than this, serialization and jitter cause misses.
 constexpr Duration kMinLifetimeSlack = std::chrono::milliseconds{20};
 
-double compute_percent(std::uint64_t count, std::uint64_t total_count) {
-  return count == 0
-             ? 0
-             : 100 * static_cast<double>(count) / static_cast<double>(std::max(count, total_count));
-}
-
 }  // namespace
-
-StreamCounts& StreamCounts::operator+=(const StreamCounts& other) {
-  arrived += other.arrived;
-  unread += other.unread;
-  lost += other.lost;
-  gateway_drops += other.gateway_drops;
-  second_leg_gaps += other.second_leg_gaps;
-  robot_unconfirmed += other.robot_unconfirmed;
-  gateway_unconfirmed += other.gateway_unconfirmed;
-  return *this;
-}
 
 void HealthMonitor::count_offered(Direction direction, std::uint64_t count) {
   get_meter(direction).intervals.back().offered_count += count;
@@ -78,24 +61,6 @@ TakeoverHealth HealthMonitor::get_health() const {
       std::chrono::ceil<Milliseconds>(std::max(commands_.get_base_age(), uplink_.get_base_age()))};
 }
 
-/// Each leg loses the operator's datagrams at the rate at which it loses all that it carries,
-/// unless the unknown outcomes show that they have a larger part of the losses.
-double HealthMonitor::compute_miss_percent(const Interval& sum) {
-  const StreamCounts& stream = sum.stream;
-  const std::uint64_t drop_count = std::min(stream.lost, stream.gateway_drops);
-  const std::uint64_t gap_count = std::min(stream.lost - drop_count, stream.second_leg_gaps);
-  double percent = compute_percent(sum.missed_count + drop_count, sum.offered_count + drop_count);
-  for (const double leg_percent : {compute_percent(stream.lost - drop_count - gap_count,
-                                                   stream.lost + stream.arrived + stream.unread),
-                                   compute_percent(gap_count, gap_count + stream.arrived)}) {
-    percent += (100 - percent) * leg_percent / 100;
-  }
-  const std::uint64_t lost_count = std::min(
-      stream.lost, std::max(stream.robot_unconfirmed, drop_count + stream.gateway_unconfirmed));
-  return std::max(percent,
-                  compute_percent(sum.missed_count + lost_count, sum.offered_count + lost_count));
-}
-
 DirectionHealth HealthMonitor::evaluate_meter(const Meter& meter) {
   Interval sum;
   for (std::size_t index = 0; index < kIntervalCount; ++index) {
@@ -106,13 +71,12 @@ DirectionHealth HealthMonitor::evaluate_meter(const Meter& meter) {
     if (index + kUnsettledIntervalCount < kIntervalCount) {
       sum.offered_count += interval.offered_count;
       sum.missed_count += interval.missed_count;
-      sum.stream += interval.stream;
-    } else {
-      sum.stream.gateway_drops += interval.stream.gateway_drops;
     }
   }
-  const std::uint64_t missed_count = sum.missed_count + sum.stream.lost;
-  const double percent = compute_miss_percent(sum);
+  const std::uint64_t missed_count = sum.missed_count;
+  const double percent =
+      100 * static_cast<double>(missed_count) /
+      static_cast<double>(std::max({missed_count, sum.offered_count, std::uint64_t{1}}));
   if (missed_count < kMinFaultyMissCount || percent <= 1) {
     return {};
   }

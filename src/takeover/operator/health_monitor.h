@@ -8,23 +8,6 @@
 
 namespace mpdgram::takeover {
 
-/// Counts of the robot's sequence numbers. A lost number has no known channel, so it may also have
-/// been a status or a datagram that the operator does not read.
-struct StreamCounts {
-  std::uint64_t arrived = 0;  ///< At the operator, statuses included.
-  std::uint64_t unread = 0;   ///< Skipped by the gateway.
-  std::uint64_t lost = 0;     ///< All the others.
-  /// Two parts of `lost`: the applications' datagrams that the gateway has reported as dropped, and
-  /// the gaps of the operator's own leg.
-  std::uint64_t gateway_drops = 0;
-  std::uint64_t second_leg_gaps = 0;
-  /// The unknown outcomes on the operator's channels, as the robot and the gateway report them.
-  std::uint64_t robot_unconfirmed = 0;
-  std::uint64_t gateway_unconfirmed = 0;
-
-  StreamCounts& operator+=(const StreamCounts& other);
-};
-
 /// Measures a takeover's TakeoverHealth at the operator.
 ///
 /// Misses are counted end to end, so they include every place at which a datagram can disappear.
@@ -34,8 +17,6 @@ class HealthMonitor {
   /// Counts datagrams that applications offered to the transport, whatever became of them.
   void count_offered(Direction direction, std::uint64_t count);
   void count_missed(Direction direction, std::uint64_t count);
-  /// Adds losses of the uplink, in addition to count_missed.
-  void count_stream(const StreamCounts& counts) { uplink_.intervals.back().stream += counts; }
   void attribute_misses(const DropReport& report);
   void set_command_lifetime(Duration lifetime) {
     get_meter(Direction::commands).lifetime = lifetime;
@@ -57,7 +38,6 @@ class HealthMonitor {
   struct Interval {
     std::uint64_t offered_count = 0;
     std::uint64_t missed_count = 0;
-    StreamCounts stream;
     std::array<std::uint64_t, kMissCauseCount> cause_counts{};
     bool has_reset = false;
   };
@@ -75,8 +55,6 @@ class HealthMonitor {
   [[nodiscard]] Meter& get_meter(Direction direction) {
     return direction == Direction::commands ? commands_ : uplink_;
   }
-  /// Returns the share of the applications' datagrams that `sum` has missed, in percent.
-  [[nodiscard]] static double compute_miss_percent(const Interval& sum);
   [[nodiscard]] static DirectionHealth evaluate_meter(const Meter& meter);
 
   Meter commands_;

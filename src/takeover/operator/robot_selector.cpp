@@ -5,20 +5,19 @@
 namespace mpdgram::takeover {
 namespace {
 
-/// Under the request interval, so that the second answer suffices. By then a robot at another
-/// gateway has normally answered too.
-constexpr Duration kMinObservationTime = std::chrono::milliseconds{50};
 /// An instance that has missed this many requests of which another answered is not connected.
 constexpr Duration kInstanceSilence = std::chrono::milliseconds{500};
 /// Longer than the turns of two robots that displace each other at one gateway.
 constexpr Duration kReplacementSilence = std::chrono::seconds{3};
+/// Three of an observer's requests.
+constexpr Duration kUnboundSilence = std::chrono::milliseconds{1500};
 constexpr Duration kDuplicateProofDuration = std::chrono::seconds{2};
 constexpr std::size_t kMaxInstanceCount = 16;
 
 }  // namespace
 
 bool RobotSelector::record_status(TimePoint now, TimePoint send_time, const LeaseStatus& status,
-                                  bool is_own_session) {
+                                  bool is_bound, bool is_own_session) {
   const InstanceId id = status.identity.instance;
   if (!instances_.contains(id) && instances_.size() == kMaxInstanceCount) {
     remove_oldest_instance();
@@ -39,30 +38,24 @@ bool RobotSelector::record_status(TimePoint now, TimePoint send_time, const Leas
   if (has_proof) {
     duplicate_expiry_ = now + kDuplicateProofDuration;
   }
-  if (id == selected_ || !may_select(now, sender, is_own_session)) {
+  if (id == selected_ || (selected_ && !may_select(sender, is_bound, is_own_session))) {
     return false;
   }
+  sender.is_duplicate = false;
   selected_ = id;
   return true;
 }
 
-bool RobotSelector::may_select(TimePoint now, const Instance& candidate,
+bool RobotSelector::may_select(const Instance& candidate, bool is_bound,
                                bool is_own_session) const {
-  const auto is_silent = [&](const Instance& other) {
-    return candidate.last_send_time > other.last_send_time + kInstanceSilence;
-  };
-  if (selected_) {
-    const Instance& selected = instances_.at(*selected_);
-    // Only a successor can have got the session from the selected instance.
-    const bool is_successor =
-        is_own_session && candidate.first_arrival_time > selected.first_arrival_time;
-    return candidate.installation == selected.installation && !candidate.is_duplicate &&
-           (is_successor || is_silent(selected));
-  }
-  return !has_duplicate(now) && now >= candidate.first_arrival_time + kMinObservationTime &&
-         std::ranges::all_of(instances_, [&](const auto& entry) {
-           return &entry.second == &candidate || is_silent(entry.second);
-         });
+  const Instance& selected = instances_.at(*selected_);
+  const Duration silence = candidate.last_send_time - selected.last_send_time;
+  // Only a successor can have got the session from the selected instance.
+  const bool is_successor =
+      is_own_session && candidate.first_arrival_time > selected.first_arrival_time;
+  return (!is_bound && silence > kUnboundSilence) ||
+         (candidate.installation == selected.installation && !candidate.is_duplicate &&
+          (is_successor || silence > kInstanceSilence));
 }
 
 bool RobotSelector::is_ambiguous() const {

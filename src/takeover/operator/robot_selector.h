@@ -9,13 +9,13 @@ namespace mpdgram::takeover {
 
 /// Decides which process an operator takes over, among all that answer to the robot's name.
 ///
-/// It selects an instance that is alone in answering, and changes the selection only when that
-/// instance is succeeded by one of the same installation, which is a restart of the same robot.
+/// It selects the first instance, and another one when that is silent. While a takeover is bound to
+/// the selection, the successor must be of the same installation, and so a restart of the robot.
 class RobotSelector {
  public:
   /// Records a `status` that was sent at or after `send_time`. Returns true if that makes its
   /// sender the selected instance. `is_own_session` is true if it names the operator's session.
-  bool record_status(TimePoint now, TimePoint send_time, const LeaseStatus& status,
+  bool record_status(TimePoint now, TimePoint send_time, const LeaseStatus& status, bool is_bound,
                      bool is_own_session = false);
 
   [[nodiscard]] std::optional<InstanceId> get_selected_instance() const { return selected_; }
@@ -34,7 +34,7 @@ class RobotSelector {
     bool is_duplicate = false;  ///< It has run at the same time as the selected instance.
   };
 
-  [[nodiscard]] bool may_select(TimePoint now, const Instance& candidate,
+  [[nodiscard]] bool may_select(const Instance& candidate, bool is_bound,
                                 bool is_own_session) const;
   void remove_oldest_instance();
 

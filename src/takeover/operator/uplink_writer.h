@@ -1,50 +1,59 @@
 #pragma once
 
 #include "takeover/host.h"
-#include "takeover/operator/command_tracker.h"
 
 namespace mpdgram::takeover {
 
-/// Passes all datagrams and events to an operator's applications, as those of an endpoint: an
-/// epoch's Connected is first, its Reset is last, and its sequence numbers increase. An event
+/// Passes one robot's datagrams and events to an operator's applications, as those of an endpoint:
+/// an epoch's Connected is first, its Reset is last, and its sequence numbers increase. An event
 /// without a connection has epoch 0. An epoch outlasts the robot's planned moves.
 class UplinkWriter {
  public:
-  /// `previous_epoch` is the last one of the previous takeover of this robot.
-  UplinkWriter(Host& host, std::string robot_name, CommandTracker& commands, Epoch previous_epoch)
-      : host_(host),
-        robot_name_(std::move(robot_name)),
-        commands_(commands),
-        latest_epoch_(previous_epoch) {}
+  UplinkWriter(Host& host, PeerId peer, std::string robot_name)
+      : host_(host), peer_(peer), robot_name_(std::move(robot_name)) {}
 
-  /// Returns the epoch of the next write_connected, if the robot's is `robot_epoch`.
-  [[nodiscard]] Epoch get_next_epoch(Epoch robot_epoch) const {
-    return std::max(robot_epoch, latest_epoch_ + 1);
+  void write_event(const EventDetail& detail) {
+    host_.write_event({peer_, epoch_, detail}, robot_name_);
   }
-  void write_connected(Epoch epoch);
-  /// A Reset may have to stop a robot, so the outcomes of the commands on `link` are `unknown` at
-  /// once.
-  void write_reset(const Reset& reset, const Link* link);
-  void write_delivery(Delivery delivery);
-  void write_gap(std::uint64_t count);
-  /// Also logs which commands on `link` an unknown outcome refers to.
-  void write_event(const EventDetail& detail, const Link* link = nullptr);
-  void set_reachability(bool is_reachable);
-  /// Writes the PendingCommands to the log of `link` if they have changed.
-  void record_pending_commands(const Link& link);
+  void write_connected(Epoch epoch) {
+    epoch_ = epoch;
+    next_sequence_ = 0;
+    is_reachable_ = true;
+    write_event(Connected{});
+  }
+  void write_reset(const Reset& reset) {
+    write_event(reset);
+    epoch_ = 0;
+  }
+  void write_delivery(Delivery delivery) {
+    delivery.peer = peer_;
+    delivery.epoch = epoch_;
+    delivery.sequence = std::exchange(next_sequence_, next_sequence_ + 1);
+    host_.write_delivery(delivery, robot_name_);
+  }
+  void write_gap(std::uint64_t count) {
+    write_event(Gap{std::exchange(next_sequence_, next_sequence_ + count), count});
+  }
+  void set_reachability(bool is_reachable) {
+    if (std::exchange(is_reachable_, is_reachable) != is_reachable && epoch_ != 0) {
+      write_event(Reachability{is_reachable});
+    }
+  }
 
+  [[nodiscard]] PeerId get_peer() const { return peer_; }
+  [[nodiscard]] const std::string& get_robot_name() const { return robot_name_; }
   /// Returns 0 without a connection.
-  [[nodiscard]] Epoch get_epoch() const { return is_connected_ ? latest_epoch_ : Epoch{}; }
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  /// Returns false if the robot has answered, and is now silent.
+  [[nodiscard]] bool is_reachable() const { return is_reachable_; }
 
  private:
   Host& host_;
+  PeerId peer_;
   std::string robot_name_;
-  CommandTracker& commands_;
-  Epoch latest_epoch_;
-  bool is_connected_ = false;
+  Epoch epoch_ = 0;
   bool is_reachable_ = true;
   SequenceNumber next_sequence_ = 0;
-  std::optional<PendingCommands> recorded_commands_;
 };
 
 }  // namespace mpdgram::takeover

@@ -64,6 +64,7 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
   }
   request.session = permissions.may_drive ? request.session : SessionId{};
   request.is_supervisor = permissions.may_preempt;
+  request.state.is_searching &= permissions.may_drive;
   request.operator_rate = is_query ? SendRate{} : gateway_.get_send_rate(peer_);
   request.gateway_age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
   std::string robot_name{std::exchange(request.name, {})};
@@ -86,6 +87,9 @@ void OperatorLeg::route_request(const OperatorRequest& message) {
     directory.store_request(message);
     location = directory.find_robot(message.robot_name);
   });
+  if (!location.worker_index && message.request.state.is_searching) {
+    location.worker_index = gateway_.get_worker_index(*gateway_.find_robot(message.robot_name));
+  }
   if (location.worker_index) {
     forwarder_.post_message(
         *location.worker_index, message,
@@ -111,10 +115,6 @@ void OperatorLeg::handle_event(const Event& event) {
     drops_.count_drops(Direction::uplink,
                        to_miss_cause(refusal->refusal_reason, MissCause::operator_link_full),
                        refusal->count);
-  } else if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
-    if (may_be_lost(*report) && is_relay_token(report->first_token)) {
-      drops_.count_drops(Direction::uplink, MissCause::lost, report->count);
-    }
   } else if (std::holds_alternative<Connected>(event.detail)) {
     // The new connection may be that of another process.
     epoch_ = event.epoch;

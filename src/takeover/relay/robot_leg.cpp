@@ -180,6 +180,7 @@ void RobotLeg::add_parked_requests(std::span<const OperatorRequest> messages) {
     const Request* const request = find_request(message.operator_name);
     if (request == nullptr || request->arrival_time < message.arrival_time) {
       store_request(message);
+      requests_.at(message.operator_name).is_parked = true;
       post_answer(requests_.at(message.operator_name), RequestProgress::idle_standby);
     }
   }
@@ -363,7 +364,7 @@ void RobotLeg::announce_operator() {
   OperatorPresence presence = OperatorPresence::absent;
   Duration rtt{};
   for (const auto& [operator_name, request] : requests_) {
-    if (request.action == LeaseAction::renew &&
+    if ((request.action == LeaseAction::renew || request.state.is_searching) &&
         gateway_.get_time() < request.arrival_time + kPresenceTimeout) {
       presence = std::max(presence, request.state.is_searching ? OperatorPresence::searching
                                                                : OperatorPresence::present);
@@ -375,6 +376,11 @@ void RobotLeg::announce_operator() {
 
 void RobotLeg::handle_tick(TimePoint now) {
   std::erase_if(requests_, [now](const auto& entry) { return entry.second.expiry <= now; });
+  for (const auto& [operator_name, request] : requests_) {
+    if (request.is_parked) {
+      post_answer(request, RequestProgress::idle_standby);
+    }
+  }
   announce_operator();
   if (!has_left_) {  // Otherwise the statuses take the new gateway, and commands still this one.
     lease_.expire_lease(now, connection_.is_reachable);

@@ -63,6 +63,7 @@ class RobotLeg {
     ObservedChannels channels;  ///< `command_channels` and `read_channels`.
     TimePoint arrival_time;
     TimePoint expiry;
+    bool is_parked = false;  ///< Its operator may not know yet that the robot is here.
     std::optional<OperatorRequest> preemption;    ///< The message, if a supervisor acquires.
     std::set<std::uint16_t> ordered_subchannels;  ///< Those that have had a copy of it.
 

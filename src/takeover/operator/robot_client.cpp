@@ -1,0 +1,655 @@
+#include "takeover/operator/robot_client.h"
+
+#include <algorithm>
+
+namespace mpdgram::takeover {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kObserverInterval = 500ms;
+/// The robot answers each request, so these are several consecutive losses.
+constexpr Duration kSilenceTimeout = 400ms;
+constexpr Duration kObserverSilenceTimeout = 1600ms;
+/// A robot that prepares a move has lost its gateway if its silence exceeds the longest recent one
+/// by this margin. Otherwise it may only have missed some feedback.
+constexpr Duration kFailoverMargin = 25ms;
+/// The robot sends its driver at least one status per tick, so any longer interval is an outage.
+constexpr Duration kMaxArrivalInterval = 105ms;
+/// The longest recent interval shrinks by the elapsed time divided by this.
+constexpr int kIntervalDecayDivisor = 16;
+/// After this silence, the lifetime of the requests may be too short for the distance.
+constexpr Duration kDistanceTimeout = 1s;
+/// After this silence of a robot whose gateway is unreachable, the operator searches at the others.
+constexpr Duration kSearchDelay = 250ms;
+/// After an outage of the operator's own links, all gateways are reachable this soon after the
+/// first.
+constexpr Duration kLinkRecoveryTime = 1500ms;
+/// Longer than a robot with the default lease looks for its operator.
+constexpr Duration kMaxSearchDuration = 15s;
+/// A blocking reason is logged once it has lasted longer than an ordinary acquisition or failover.
+constexpr Duration kReasonLogDelay = 1s;
+constexpr Duration kReasonLogInterval = 5s;
+constexpr std::string_view kDuplicateReason =
+    "two running robots use its key or name; give each robot its own key";
+
+}  // namespace
+
+SendResult StationContext::refuse_commands(Batch batch, RefusalReason reason) const {
+  if (reason == RefusalReason::not_lease_holder) {
+    host.count_drops(HostDropReason::not_lease_holder, batch.size());
+  }
+  endpoint.record_event(std::nullopt, make_refusal_record(reason, batch.size()));
+  return tl::unexpected{Refusal{reason}};
+}
+
+RobotClient::RobotClient(StationContext& context, PeerId peer, std::string_view name)
+    : context_(context),
+      events_(context.host, peer, std::string{name}),
+      view_(context.host, get_name(), [this](const auto& change) { events_.write_event(change); }),
+      stream_(get_name(), std::bind_front(&RobotClient::write_delivery, this),
+              [this](Direction /*direction*/, std::uint64_t count) {
+                monitor_.count_offered(Direction::uplink, is_holder() ? count : 0);
+                monitor_.count_missed(Direction::uplink, is_holder() ? count : 0);
+                events_.write_gap(count);
+              }),
+      reason_log_time_(context.endpoint.get_time() + kReasonLogDelay),
+      last_arrival_time_(context.endpoint.get_time()),
+      reporter_(context.host, get_name()) {}
+
+void RobotClient::acquire_lease(SessionId session) {
+  if (takeovers_.empty() || takeovers_.back().lease.is_ending()) {
+    const TimePoint now = context_.endpoint.get_time();
+    takeovers_.push_back({{context_.host, session, view_, now + context_.config.acquire_timeout},
+                          {context_.host, session, events_}});
+    failure_.clear();
+    logged_reason_.clear();
+    has_waited_for_holder_ = false;
+  }
+  update_access(true);
+  if (find_takeover()->lease.is_querying()) {
+    send_requests();
+  }
+}
+
+void RobotClient::release_lease() {
+  for (auto& [lease, commands] : takeovers_) {
+    lease.release_lease(std::max(context_.endpoint.get_time(), commands.get_latest_deadline()));
+  }
+  update_access(true);
+  send_requests();
+}
+
+void RobotClient::set_observing(bool is_observing) {
+  if (std::exchange(is_observing_, is_observing) != is_observing) {
+    locator_.refresh_requests();
+  }
+  failure_.clear();
+  update_access(true);
+  send_requests();
+}
+
+RobotClient::Takeover* RobotClient::find_takeover() const {
+  const auto takeover = std::ranges::find_if(
+      takeovers_, [](const Takeover& entry) { return !entry.lease.is_finished(); });
+  return takeover != takeovers_.end() ? &*takeover : nullptr;
+}
+
+bool RobotClient::is_holder() const {
+  const Takeover* const takeover = find_takeover();
+  return takeover != nullptr && takeover->lease.is_holder();
+}
+
+void RobotClient::handle_datagram(const Link& link, const Delivery& delivery,
+                                  const RelayedDatagram& datagram) {
+  if (events_.get_epoch() != 0 && datagram.stream == stream_.get_id()) {
+    const TimePoint now = context_.endpoint.get_time();
+    if (&link == robot_link_ && datagram.command_term == 0) {
+      record_arrival(now);
+    }
+    stream_.handle_datagram(now, delivery, datagram);
+    context_.timeout = std::min(context_.timeout, stream_.get_next_timeout());
+  }
+}
+
+void RobotClient::handle_message(Link& link, TimePoint /*send_time*/, const GatewayAnswer& answer) {
+  const TimePoint now = context_.endpoint.get_time();
+  link.is_supervisor = answer.is_supervisor;
+  const bool was_searching = is_searching_at(now, link);
+  link.answer_time = now;
+  if (!was_searching && is_searching_at(now, link)) {
+    send_request(link, control_options_);
+  }
+  if (answer.progress == RequestProgress::not_permitted && &link == robot_link_) {
+    if (Takeover* const takeover = find_takeover()) {
+      takeover->lease.fail_takeover(describe_progress(answer.progress, link.get_name()));
+    }
+  } else if (locator_.record_answer(now, link, answer.progress)) {
+    send_requests(kTickInterval);
+  }
+  if (answer.progress == RequestProgress::standby && is_robot_silent(now)) {
+    set_route(link, false);
+  }
+  update_access();
+}
+
+void RobotClient::handle_message(Link& link, TimePoint send_time, const RelayedMessage& relayed) {
+  const auto message = decode_control_message(relayed.message);
+  if (!message) {
+    return;
+  }
+  if (const auto* unsupported = std::get_if<Unsupported>(&*message)) {
+    locator_.record_status(link);
+    incompatibility_ = describe_unsupported(*unsupported, "the robot");
+  } else if (const auto* status = std::get_if<LeaseStatus>(&*message)) {
+    if (follow_robot(link, send_time, relayed.epoch, *status)) {
+      apply_status(context_.endpoint.get_time(), send_time, *status);
+    }
+    update_access();
+  } else if (const auto* report = std::get_if<DropReport>(&*message);
+             report != nullptr && events_.get_epoch() != 0 && relayed.epoch >= first_epoch_) {
+    // These misses are in neither a gap nor the count of a status.
+    monitor_.count_missed(report->direction, report->count);
+    monitor_.count_offered(report->direction,
+                           report->direction == Direction::uplink ? report->count : 0);
+    handle_drop_report(*report, get_name());
+  }
+}
+
+bool RobotClient::follow_robot(Link& link, TimePoint send_time, Epoch epoch,
+                               const LeaseStatus& status) {
+  const TimePoint now = context_.endpoint.get_time();
+  Takeover* const takeover = find_takeover();
+  const bool is_bound = takeover != nullptr && !takeover->lease.is_querying();
+  const bool is_own = is_bound && takeover->lease.is_own(status);
+  const bool is_late_answer = locator_.record_status(link);
+  if (selector_.record_status(now, send_time, status, is_bound, is_own)) {
+    // A restarted robot that has lost its disk and its clock can have an epoch that is not new.
+    end_connection({ResetReason::superseded});
+    robot_epoch_ = ended_epoch_ = 0;
+  }
+  if (status.identity.instance != selector_.get_selected_instance()) {
+    if (is_bound && is_late_answer) {  // The takeover would not have started with this answer.
+      takeover->lease.fail_takeover(kDuplicateReason);
+    }
+    return false;
+  }
+  if (epoch < robot_epoch_ || epoch <= ended_epoch_) {
+    return false;
+  }
+  if (std::exchange(first_epoch_, status.first_epoch) != status.first_epoch) {
+    end_connection({ResetReason::superseded});
+  }
+  const bool is_connected = events_.get_epoch() != 0;
+  if (std::exchange(robot_epoch_, epoch) != epoch) {
+    move_deadline_ = kNever;
+    if (is_connected && is_holder() && robot_link_ != &link && robot_link_->is_reachable) {
+      context_.endpoint.inherit_paths(link.id, robot_link_->id);
+    }
+  }
+  robot_link_ = &link;
+  if (!is_connected) {
+    StationConfig& config = context_.config;
+    config.latest_epoch = std::max(epoch, config.latest_epoch + 1);
+    config.store_epoch(config.latest_epoch);
+    events_.write_connected(config.latest_epoch);
+    unblock_senders();
+  }
+  // An operator that waits for another holder gets one gap for that time, after its grant.
+  const bool is_reading = is_observing_ || is_own;
+  const bool is_expected = is_reading || (has_waited_for_holder_ && takeover != nullptr);
+  if (!std::exchange(is_stream_expected_, is_expected) || is_reading || !is_expected) {
+    stream_.handle_status(
+        now, status, is_expected ? get_read_channels(Direction::uplink) : ChannelSet{},
+        is_observing_ && !is_own ? get_read_channels(Direction::commands) : ChannelSet{});
+  }
+  record_arrival(now);
+  return true;
+}
+
+void RobotClient::apply_status(TimePoint now, TimePoint send_time, LeaseStatus status) {
+  // The robot may have obeyed others since the previous status, or this one, ran out.
+  view_.expire_lease(now);
+  if (send_time + status.remaining_time <= now) {
+    status.remaining_time = {};
+  }
+  const bool has_new_term = std::exchange(term_, status.term) != status.term;
+  const bool was_holder = is_holder();
+  Takeover* const takeover = find_takeover();
+  if (takeover != nullptr) {
+    takeover->lease.handle_status(now, send_time, status);
+    has_waited_for_holder_ |= takeover->lease.is_waiting() && status.is_held() &&
+                              (status.is_supervisor || !robot_link_->is_supervisor);
+  }
+  view_.apply_status(send_time, status);
+  monitor_.record_status(status, now - send_time, is_holder());
+  if (is_holder() != was_holder) {
+    locator_.refresh_requests();  // A parked renewal lets a failover skip a round trip.
+  } else if (has_new_term && takeover != nullptr && takeover->lease.is_acquiring()) {
+    send_requests();
+  }
+  if (status.link_quality) {
+    status.link_quality->operator_rtt = robot_link_->get_status().rtt;
+    events_.write_event(*status.link_quality);
+  }
+}
+
+void RobotClient::handle_message(Link& link, TimePoint /*send_time*/, const RelayedReset& reset) {
+  // A copy of the robot at another gateway can have the same epoch.
+  if (&link != robot_link_ || reset.epoch != robot_epoch_ || move_deadline_ != kNever) {
+    return;
+  }
+  if (reset.reset.is_planned_move) {
+    move_deadline_ = context_.endpoint.get_time() + kMaxLifetime;
+  } else {
+    ended_epoch_ = reset.epoch;
+    end_connection(reset.reset);
+    update_access();
+  }
+}
+
+/// A Reset may have to stop a robot, so the open outcomes of its link are `unknown` at once.
+void RobotClient::end_connection(const Reset& reset) {
+  move_deadline_ = kNever;
+  if (events_.get_epoch() != 0) {
+    stream_.flush_datagrams(context_.endpoint.get_time());
+    monitor_.record_reset();
+    for (Takeover& takeover : takeovers_) {
+      takeover.commands.abandon_commands(*robot_link_);
+    }
+    events_.write_reset(reset);
+    is_move_planned_ = false;
+  }
+}
+
+void RobotClient::set_route(Link& link, bool is_planned_move) {
+  if (route_.get_link() == &link) {
+    return;
+  }
+  const bool had_route = route_.get_link() != nullptr;
+  route_.set_link(link, is_planned_move);
+  if (Takeover* const takeover = find_takeover(); takeover != nullptr && !is_planned_move) {
+    takeover->commands.abandon_other_links(link);
+  }
+  (void)route_.release_previous_link();
+  if (had_route) {
+    send_requests();
+  }
+  unblock_senders();
+}
+
+/// The request that follows tells the old gateway that the last command has passed.
+void RobotClient::update_route() {
+  if (route_.release_previous_link()) {
+    send_requests();
+  }
+}
+
+void RobotClient::record_arrival(TimePoint now) {
+  set_route(*robot_link_, std::exchange(is_move_planned_, true));
+  update_route();
+  silence_time_ = now + (find_takeover() != nullptr ? kSilenceTimeout : kObserverSilenceTimeout);
+  events_.set_reachability(true);
+  const Duration interval =
+      std::min(now - std::exchange(last_arrival_time_, now), kMaxArrivalInterval);
+  longest_arrival_interval_ =
+      std::max(interval, longest_arrival_interval_ - interval / kIntervalDecayDivisor);
+}
+
+/// Commands that follow a false alarm are lost. So the silence must be longer while the robot's
+/// gateway still answers, because the recent intervals underestimate those of irregular traffic.
+bool RobotClient::is_robot_silent(TimePoint now) const {
+  if (robot_link_ == nullptr) {
+    return false;
+  }
+  const int interval_count = robot_link_->get_status().is_responsive ? 2 : 1;
+  return now - (interval_count * longest_arrival_interval_) - kFailoverMargin > last_arrival_time_;
+}
+
+bool RobotClient::is_searching(TimePoint now) const {
+  const Takeover* const takeover = find_takeover();
+  const Duration silence = now - last_arrival_time_;
+  if (takeover == nullptr || silence < kSearchDelay ||
+      (events_.get_epoch() != 0 && move_deadline_ == kNever && robot_link_->is_reachable)) {
+    return false;
+  }
+  return takeover->lease.is_querying()
+             ? silence > 2 * kSearchDelay &&
+                   !std::ranges::all_of(context_.links, &Link::is_reachable)
+             : silence < kMaxSearchDuration;
+}
+
+/// Another gateway must have answered during the silence, which the operator's own links may cause.
+bool RobotClient::is_searching_at(TimePoint now, const Link& link) const {
+  const bool is_alternative =
+      link.is_reachable && link.answer_time > last_arrival_time_ + kSearchDelay &&
+      (robot_link_ == nullptr || now > link.reachability_time + kLinkRecoveryTime);
+  return (&link == robot_link_ || is_alternative) && is_searching(now);
+}
+
+void RobotClient::write_delivery(Direction direction, Delivery delivery) {
+  if (!get_read_channels(direction)[delivery.channel]) {
+    return;
+  }
+  if (direction == Direction::commands) {
+    delivery.channel += context_.config.command_channel_offset;
+  } else if (is_holder()) {
+    monitor_.count_offered(Direction::uplink, 1);
+    delivery.receipt.set_drop_tally(unconsumed_datagrams_);
+  }
+  events_.write_delivery(std::move(delivery));
+}
+
+void RobotClient::handle_drop_report(const DropReport& report, std::string_view reporter_name) {
+  monitor_.attribute_misses(report);
+  context_.host.count_drops(HostDropReason::relay_refused, report.count);
+  const TakeoverHealth health = monitor_.get_health();
+  if (health.get_direction(report.direction).miss_percent == 0) {
+    context_.host.log_message(
+        LogLevel::warning, "{}: dropped {}", reporter_name,
+        describe_drops(report.direction, report.cause, report.count, health.base_age));
+  }
+}
+
+void RobotClient::handle_event(const Link& link, const Event& event) {
+  const auto* const report = std::get_if<OutcomeReport>(&event.detail);
+  for (Takeover& takeover : takeovers_) {
+    const std::uint64_t count = takeover.commands.handle_feedback(link, event);
+    if (report != nullptr && report->outcome == Outcome::refused && count > 0) {
+      attribute_refusal(report->refusal_reason, count);
+    }
+  }
+  if (report != nullptr) {
+    route_.handle_report(link, *report);
+  } else if (std::holds_alternative<Connected>(event.detail)) {
+    locator_.forget_answers(&link);
+    send_requests(kObserverInterval);
+  } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
+    const bool is_closed =
+        find_takeover() == nullptr && std::ranges::none_of(context_.links, &Link::is_connected);
+    if (is_closed || (&link == robot_link_ && move_deadline_ == kNever)) {
+      end_connection({reset->reason});
+      update_access();
+    }
+    for (Takeover& takeover : takeovers_) {
+      takeover.commands.record_pending_commands(link);  // No tick follows the last reset.
+    }
+  } else if (std::holds_alternative<Writable>(event.detail)) {
+    unblock_senders();
+  } else if (&link == robot_link_ && !link.is_reachable) {
+    send_requests(kTickInterval);  // The search begins.
+  }
+}
+
+bool RobotClient::handle_tick(TimePoint now) {
+  if (now > silence_time_ && events_.is_reachable()) {
+    events_.set_reachability(false);
+    locator_.forget_answers();  // A gateway may have lost the parked request.
+  }
+  if (now >= move_deadline_) {
+    ended_epoch_ = robot_epoch_;
+    end_connection({ResetReason::drained});
+  }
+  view_.expire_lease(now);
+  const std::string reason = describe_blocking_reason(now);
+  if (Takeover* const takeover = find_takeover()) {
+    takeover->lease.handle_tick(now, reason);
+    if (selector_.is_replaced() && !takeover->lease.is_querying()) {
+      takeover->lease.fail_takeover(
+          fmt::format("another robot answers as {}: its host has rebooted, or its key was copied "
+                      "or reassigned in the robots file",
+                      get_name()));
+    }
+  }
+  if (reason.empty()) {
+    logged_reason_.clear();
+    reason_log_time_ = now + kReasonLogDelay;
+  } else if (now >= reason_log_time_ && (reason != logged_reason_ || find_takeover() != nullptr)) {
+    context_.host.log_message(LogLevel::warning, "{}: waiting: {}", get_name(), reason);
+    logged_reason_ = reason;
+    reason_log_time_ = now + kReasonLogInterval;
+  }
+  (void)route_.release_previous_link();
+  update_health(now);
+  update_access();
+  takeovers_.remove_if([&](Takeover& takeover) {
+    takeover.commands.remove_old_commands(now);
+    takeover.commands.record_pending_commands(robot_link_ != nullptr ? *robot_link_
+                                                                     : context_.links.front());
+    return takeover.lease.is_finished() && !takeover.commands.has_pending_outcomes();
+  });
+  if (is_observing_ || !takeovers_.empty()) {
+    const bool is_urgent = find_takeover() != nullptr || move_deadline_ != kNever;
+    send_requests(is_urgent ? kTickInterval : kObserverInterval);
+    return true;
+  }
+  end_connection({ResetReason::closed});
+  view_.forget_lease();
+  for (const Link& link : context_.links) {
+    link.send_message(LeaseRequest{.name = get_name()}, control_options_);  // Ends the parking.
+  }
+  return false;
+}
+
+void RobotClient::handle_timeout(TimePoint now) {
+  stream_.handle_timeout(now);
+  context_.timeout = std::min(context_.timeout, stream_.get_next_timeout());
+  update_access();
+}
+
+void RobotClient::update_health(TimePoint now) {
+  const auto unconsumed_count = static_cast<std::uint32_t>(unconsumed_datagrams_.take_count());
+  monitor_.count_missed(Direction::uplink, unconsumed_count);
+  monitor_.attribute_misses({Direction::uplink, MissCause::not_consumed, unconsumed_count});
+  monitor_.start_interval();
+  TakeoverHealth health = find_takeover() != nullptr ? monitor_.get_health() : TakeoverHealth{};
+  health.has_duplicate = selector_.has_duplicate(now);
+  reporter_.update_health(now, health);
+  const Duration command_age = monitor_.get_base_age(Direction::commands);
+  control_options_ = make_control_options(
+      now - kDistanceTimeout > last_arrival_time_
+          ? kMaxLifetime
+          : 2 * std::max(command_age, monitor_.get_base_age(Direction::uplink)));
+  if (find_takeover() != nullptr && robot_link_ != nullptr) {
+    context_.endpoint.set_relay_delay(
+        std::max(command_age - robot_link_->get_status().rtt, Duration{}));
+  }
+}
+
+void RobotClient::update_access(bool is_forced) {
+  const TimePoint now = context_.endpoint.get_time();
+  for (Takeover& entry : takeovers_) {
+    if (std::string failure = entry.lease.take_failure(); !failure.empty()) {
+      failure_ = std::move(failure);
+    }
+  }
+  Takeover* const takeover = find_takeover();
+  const auto get_state = [](bool is_requested, bool is_active) {
+    return is_requested ? (is_active ? AccessState::active : AccessState::pending)
+                        : AccessState::none;
+  };
+  AccessChange access{get_state(takeover != nullptr, is_holder()),
+                      get_state(is_observing_, events_.get_epoch() != 0 && events_.is_reachable()),
+                      failure_};
+  if (access.error.empty() &&
+      (access.lease == AccessState::pending || access.observation == AccessState::pending)) {
+    access.error = logged_reason_;
+  }
+  if (std::exchange(access_, access) != access || is_forced) {
+    events_.write_event(access);
+  }
+  if (takeover == nullptr || !takeover->lease.is_querying()) {
+    return;
+  }
+  if (const TimePoint lookup_end = locator_.get_lookup_end(); now < lookup_end) {
+    context_.timeout = std::min(context_.timeout, lookup_end);
+  } else if (events_.is_reachable() && check_route(now).empty()) {
+    takeover->lease.start_acquiring();
+    locator_.skip_silent_links();
+    send_requests();
+  }
+}
+
+SendResult RobotClient::send_commands(Batch batch, const SendOptions& options) {
+  Takeover* const takeover = find_takeover();
+  // A supervisor's commands follow its request at once, so the robot is never without commands.
+  const bool is_preempting = takeover != nullptr && takeover->lease.is_acquiring() &&
+                             robot_link_->is_supervisor && !view_.is_held_by_supervisor();
+  if (!is_holder() && !is_preempting) {
+    // A viewer sends on its channel to ask for a keyframe.
+    if (is_observing_ && get_read_channels(Direction::uplink)[options.channel]) {
+      ++reader_version_;
+      send_requests(kTickInterval);
+    }
+    return context_.refuse_commands(batch, RefusalReason::not_lease_holder);
+  }
+  update_route();
+  SendResult result;
+  // The endpoint's limit includes more room than the header of a Command takes.
+  if (std::ranges::any_of(batch,
+                          [](Payload payload) { return payload.size() > kMaxMessageSize; })) {
+    result = context_.refuse_commands(batch, RefusalReason::too_large);
+  } else {
+    const Link& link = route_.select_link(batch, options);
+    // A command could pass the queued request, but not a copy of it on its own subchannel.
+    // With a higher priority than the commands, the copy would displace a long one.
+    SendOptions copy_options = control_options_;
+    copy_options.subchannel = get_substream_id(options.channel, options.subchannel);
+    copy_options.priority = options.priority;
+    if (is_preempting && link.has_queued_datagrams() &&
+        ordered_subchannels_.insert(copy_options.subchannel).second) {
+      send_request(link, copy_options);
+    }
+    result = takeover->commands.send_commands(link, batch, options);
+    if (result) {
+      route_.record_batch(link, *result, batch, options);
+    }
+  }
+  monitor_.count_offered(Direction::commands, batch.size());
+  monitor_.set_command_lifetime(options.lifetime);
+  if (!result) {
+    monitor_.count_missed(Direction::commands, batch.size());
+    attribute_refusal(result.error().reason, batch.size());
+  }
+  return result;
+}
+
+DatagramPosition RobotClient::get_next_command_position() const {
+  const Takeover* const takeover = find_takeover();
+  return {events_.get_epoch(),
+          takeover != nullptr ? takeover->commands.get_next_sequence() : SequenceNumber{}};
+}
+
+void RobotClient::announce_readers() {
+  const ChannelSet channels = context_.host.get_read_channels(events_.get_peer());
+  if ((channels & ~std::exchange(read_channels_, channels)).any()) {
+    locator_.refresh_requests();
+    send_requests();
+  }
+}
+
+ChannelSet RobotClient::get_read_channels(Direction direction) const {
+  const ChannelSet channels =
+      context_.host.get_read_channels(events_.get_peer()).reset(kControlChannel);
+  const ChannelId offset = context_.config.command_channel_offset;
+  return direction == Direction::commands ? channels >> offset
+                                          : channels & ~(~ChannelSet{} << offset);
+}
+
+void RobotClient::attribute_refusal(RefusalReason reason, std::uint64_t count) {
+  is_blocked_ = is_blocked_ || reason == RefusalReason::would_block;
+  monitor_.attribute_misses({Direction::commands,
+                             to_miss_cause(reason, MissCause::operator_link_full),
+                             static_cast<std::uint32_t>(count)});
+}
+
+void RobotClient::unblock_senders() {
+  if (std::exchange(is_blocked_, false)) {
+    events_.write_event(Writable{});
+  }
+}
+
+void RobotClient::send_requests(Duration interval) {
+  if (!is_observing_ && find_takeover() == nullptr) {
+    return;
+  }
+  const TimePoint now = context_.endpoint.get_time();
+  const bool is_search_active = is_searching(now);
+  for (const Link& link : context_.links) {
+    if (locator_.take_request(now, link, interval, is_search_active)) {
+      ordered_subchannels_.clear();
+      send_request(link, control_options_);
+    }
+  }
+}
+
+void RobotClient::send_request(const Link& link, const SendOptions& options) {
+  const TimePoint now = context_.endpoint.get_time();
+  LeaseRequest request{
+      .instance = selector_.get_selected_instance().value_or(InstanceId{}),
+      .term = term_,
+      .is_command_route = route_.is_in_use(link),
+      .operator_rtt = std::chrono::ceil<Milliseconds>(link.get_status().rtt),
+      .health = reporter_.get_health(),
+      .name = get_name(),
+      .read_channels = list_channels(get_read_channels(Direction::uplink)),
+      .state = {.robot_epoch =
+                    events_.get_epoch() != 0 && move_deadline_ == kNever ? robot_epoch_ : Epoch{},
+                .reader_version = reader_version_,
+                .has_queued_commands = link.has_queued_datagrams(),
+                .is_searching = is_searching_at(now, link)},
+      .is_observing = is_observing_,
+      .command_channels = list_channels(get_read_channels(Direction::commands))};
+  if (Takeover* const takeover = find_takeover()) {
+    const bool is_withheld = takeover->lease.is_waiting() && selector_.has_duplicate(now);
+    request.action = is_withheld ? LeaseAction::query : takeover->lease.get_action();
+    takeover->commands.describe_commands(now, request);
+  }
+  link.send_message(request, options);
+}
+
+std::string RobotClient::check_route(TimePoint now) const {
+  if (selector_.has_duplicate(now)) {
+    return std::string{kDuplicateReason};
+  }
+  if (events_.get_epoch() == 0) {
+    const std::string& text =
+        incompatibility_.empty() ? context_.incompatibility : incompatibility_;
+    return text.empty() ? locator_.describe_silence() : text;
+  }
+  if (selector_.is_ambiguous()) {
+    return "two processes have recently answered to its name, as after a restart of its daemon";
+  }
+  const Milliseconds base_age = monitor_.get_health().base_age;
+  return context_.config.max_lifetime < base_age ? describe_distance(base_age) : "";
+}
+
+std::string RobotClient::describe_blocking_reason(TimePoint now) const {
+  const Takeover* const takeover = find_takeover();
+  if (takeover != nullptr ? takeover->lease.is_waiting()
+                          : is_observing_ && events_.get_epoch() == 0) {
+    if (std::string reason = check_route(now); !reason.empty()) {
+      return reason;
+    }
+  }
+  if (!events_.is_reachable() && (takeover != nullptr || is_observing_)) {
+    return "it has stopped answering";
+  }
+  if (takeover == nullptr || takeover->lease.is_holder()) {
+    return {};
+  }
+  return get_holder_name().empty() ? "it has not granted the lease"
+                                   : fmt::format("operator {} holds its lease", get_holder_name());
+}
+
+TakeoverDiagnosis RobotClient::get_diagnosis(TimePoint now) const {
+  TakeoverDiagnosis diagnosis = reporter_.get_diagnosis(now);
+  if (const std::string reason = describe_blocking_reason(now); !reason.empty()) {
+    diagnosis.causes.push_back(fmt::format(
+        "no {} of {}: {}", find_takeover() != nullptr ? "control" : "view", get_name(), reason));
+    diagnosis.is_down = true;
+  }
+  return diagnosis;
+}
+
+}  // namespace mpdgram::takeover

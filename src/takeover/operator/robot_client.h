@@ -1,0 +1,158 @@
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "takeover/operator/command_route.h"
+#include "takeover/operator/command_tracker.h"
+#include "takeover/operator/health_monitor.h"
+#include "takeover/operator/lease_client.h"
+#include "takeover/operator/robot_locator.h"
+#include "takeover/operator/robot_selector.h"
+#include "takeover/stream/robot_stream.h"
+
+namespace mpdgram::takeover {
+
+struct StationConfig {
+  Duration acquire_timeout = std::chrono::seconds{5};
+  /// The longest lifetime of the operator's channels. No lease is requested for a robot that is
+  /// too distant for it.
+  Duration max_lifetime = kMaxLifetime;
+  /// The applications read a driver's commands on channel N as the observed robot's channel
+  /// N + this. By default, no channel is that high.
+  ChannelId command_channel_offset = kControlChannel;
+  /// What the previous process has last passed to `store_epoch`.
+  Epoch latest_epoch = 0;
+  /// Called with each new epoch before the applications see it.
+  std::function<void(Epoch)> store_epoch = [](Epoch /*epoch*/) {};
+};
+
+/// What the robots of an OperatorStation share.
+struct StationContext {
+  StationConfig config;
+  api::InternalStation& endpoint;
+  Host& host;
+  std::deque<Link> links;
+  std::string incompatibility;  ///< Describes the latest Unsupported message of a gateway.
+  TimePoint timeout = kNever;   ///< No robot needs handle_timeout earlier.
+
+  /// Logs and returns a refusal that the endpoint has not seen.
+  [[nodiscard]] SendResult refuse_commands(Batch batch, RefusalReason reason) const;
+};
+
+/// Observes or drives one robot. It presents the links to all gateways to the applications as one
+/// connection to the robot, and sends commands on the link through which the robot last sent.
+/// OperatorStation documents the functions that it forwards.
+class RobotClient {
+ public:
+  RobotClient(StationContext& context, PeerId peer, std::string_view name);
+  RobotClient(const RobotClient&) = delete;
+  RobotClient& operator=(const RobotClient&) = delete;
+
+  void acquire_lease(SessionId session);
+  void release_lease();
+  void set_observing(bool is_observing);
+  [[nodiscard]] SendResult send_commands(Batch batch, const SendOptions& options);
+  void announce_readers();
+
+  /// The gateway of `link` has sent each message at or after `send_time`.
+  void handle_message(Link& link, TimePoint send_time, const RelayedMessage& relayed);
+  void handle_message(Link& link, TimePoint send_time, const RelayedReset& reset);
+  void handle_message(Link& link, TimePoint send_time, const GatewayAnswer& answer);
+  void handle_datagram(const Link& link, const Delivery& delivery, const RelayedDatagram& datagram);
+  void handle_drop_report(const DropReport& report, std::string_view reporter_name);
+  void handle_event(const Link& link, const Event& event);
+  /// Returns false once it has ended all access and reported all outcomes.
+  [[nodiscard]] bool handle_tick(TimePoint now);
+  void handle_timeout(TimePoint now);
+
+  [[nodiscard]] const std::string& get_name() const { return events_.get_robot_name(); }
+  [[nodiscard]] StreamId get_stream_id() const { return stream_.get_id().value_or(StreamId{}); }
+  [[nodiscard]] const AccessChange& get_access() const { return access_; }
+  [[nodiscard]] const std::string& get_holder_name() const { return view_.get_holder_name(); }
+  /// Returns the link through which the robot last sent, or null.
+  [[nodiscard]] const Link* get_link() const { return robot_link_; }
+  [[nodiscard]] DatagramPosition get_next_command_position() const;
+  [[nodiscard]] TakeoverDiagnosis get_diagnosis(TimePoint now) const;
+
+ private:
+  struct Takeover {
+    LeaseClient lease;
+    CommandTracker commands;
+  };
+
+  /// Returns the oldest takeover that has not finished, or null. A later one waits for its release.
+  [[nodiscard]] Takeover* find_takeover() const;
+  [[nodiscard]] bool is_holder() const;
+  /// Follows the robot to the connection `epoch` that has brought `status`. Returns false if the
+  /// status is outdated or from another robot.
+  [[nodiscard]] bool follow_robot(Link& link, TimePoint send_time, Epoch epoch,
+                                  const LeaseStatus& status);
+  void apply_status(TimePoint now, TimePoint send_time, LeaseStatus status);
+  void end_connection(const Reset& reset);
+  void record_arrival(TimePoint now);
+  [[nodiscard]] bool is_robot_silent(TimePoint now) const;
+  [[nodiscard]] bool is_searching(TimePoint now) const;
+  /// Returns OperatorState::is_searching for a request on `link`.
+  [[nodiscard]] bool is_searching_at(TimePoint now, const Link& link) const;
+  void write_delivery(Direction direction, Delivery delivery);
+  void set_route(Link& link, bool is_planned_move);
+  void update_route();
+  void attribute_refusal(RefusalReason reason, std::uint64_t count);
+  /// Has the applications try again if a batch was refused as would_block.
+  void unblock_senders();
+  void update_health(TimePoint now);
+  /// Starts to acquire if that is due, and reports a change of the access, or any if `is_forced`.
+  void update_access(bool is_forced = false);
+
+  [[nodiscard]] ChannelSet get_read_channels(Direction direction) const;
+  /// Sends a request to each gateway that needs one. See RobotLocator::take_request.
+  void send_requests(Duration interval = {});
+  void send_request(const Link& link, const SendOptions& options);
+  /// Returns why the lease may not be requested yet, or an empty string.
+  [[nodiscard]] std::string check_route(TimePoint now) const;
+  /// Returns why the robot is not heard or its lease is not held, or an empty string.
+  [[nodiscard]] std::string describe_blocking_reason(TimePoint now) const;
+
+  StationContext& context_;
+  UplinkWriter events_;
+  LeaseView view_;
+  RobotLocator locator_{context_.links};
+  RobotSelector selector_;
+  RobotStream stream_;
+  /// A finished one stays until its commands have their outcomes.
+  mutable std::list<Takeover> takeovers_;
+  bool is_observing_ = false;
+  AccessChange access_;  ///< The latest that was reported.
+  std::string failure_;  ///< Of the latest takeover.
+  std::string logged_reason_;
+  TimePoint reason_log_time_;
+  std::string incompatibility_;  ///< Describes the robot's latest Unsupported message.
+
+  Link* robot_link_ = nullptr;
+  CommandRoute route_;     ///< Its link differs from `robot_link_` before a failover.
+  Epoch robot_epoch_ = 0;  ///< Of the robot's latest connection that has brought a status.
+  Epoch first_epoch_ = 0;  ///< See LeaseStatus.
+  Epoch ended_epoch_ = 0;  ///< Of the latest connection that has ended outside a planned move.
+  std::uint32_t term_ = 0;
+  /// Set while the robot has left `robot_epoch_` in a planned move, and no status has followed.
+  TimePoint move_deadline_ = kNever;
+  bool is_move_planned_ = false;  ///< No Reset has followed the robot's latest message.
+  bool has_waited_for_holder_ = false;
+  bool is_stream_expected_ = false;
+  TimePoint last_arrival_time_;      ///< Of the robot's datagrams, or else of the first request.
+  TimePoint silence_time_ = kNever;  ///< When the robot counts as unreachable.
+  Duration longest_arrival_interval_{};  ///< Among the recent ones.
+
+  HealthMonitor monitor_;
+  HealthReporter reporter_;
+  api::DropTally unconsumed_datagrams_;
+  SendOptions control_options_ = kControlSendOptions;
+  ChannelSet read_channels_;          ///< Those of the latest announce_readers.
+  std::uint32_t reader_version_ = 0;  ///< See OperatorState.
+  /// Those on which no command can overtake the latest request. Used only during a preemption.
+  std::set<std::uint16_t> ordered_subchannels_;
+  bool is_blocked_ = false;
+};
+
+}  // namespace mpdgram::takeover

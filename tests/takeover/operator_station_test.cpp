@@ -1,0 +1,308 @@
+#include "takeover/operator/operator_station.h"
+
+#include "takeover/support.h"
+
+namespace mpdgram::takeover {
+namespace {
+
+using testing::Pair;
+
+constexpr std::uint32_t kGatewayCount = 4;
+constexpr Duration kLinkRtt = 30ms;
+constexpr PeerId kFirst{1};
+constexpr PeerId kSecond{2};
+
+/// An endpoint whose links are connected, and which records what is sent on them.
+class RecordingStation final : public api::InternalStation {
+ public:
+  struct Message {
+    std::uint32_t link = 0;
+    EncodedMessage bytes;
+  };
+
+  explicit RecordingStation(const TimePoint& now) : now_(now) {}
+
+  [[nodiscard]] int get_descriptor() const override { return -1; }
+  [[nodiscard]] TimePoint get_next_timeout() const override { return kNever; }
+  [[nodiscard]] TimePoint get_time() const override { return now_; }
+  void process() override {}
+  std::optional<Datagram> receive() override { return std::nullopt; }
+  std::optional<Event> poll_event() override { return std::nullopt; }
+  [[nodiscard]] const Peer* get_peer(PeerId /*peer*/) const override { return &gateway_; }
+  [[nodiscard]] Statistics get_statistics() const override { return {}; }
+  void close() override {}
+  [[nodiscard]] bool is_closed() const override { return false; }
+  std::optional<TakenDatagram> take_datagram() override { return std::nullopt; }
+  void settle_datagram(const DeliveryId& /*id*/, Disposition /*disposition*/) override {}
+  void record_event(std::optional<PeerId> /*peer*/, const EventRecord& /*record*/) override {}
+  void set_event_observer(const EventObserver& /*observer*/) override {}
+  void set_transmission_observer(TransmissionObserver /*observer*/) override {}
+  std::optional<LinkUsage> sample_link_usage(const LinkUsage* /*previous*/) override { return {}; }
+  [[nodiscard]] std::size_t get_link_count() const override { return kGatewayCount; }
+  [[nodiscard]] LinkId get_link_id(PeerId gateway) const override {
+    return LinkId{static_cast<std::uint32_t>(gateway)};
+  }
+  [[nodiscard]] LinkStatus get_link_status(LinkId /*link*/) const override {
+    return {.rtt = kLinkRtt};
+  }
+  [[nodiscard]] std::string describe_network_fault() const override { return {}; }
+  SendResult send_batch(LinkId link, Batch batch, const SendOptions& /*options*/) override {
+    messages.push_back({static_cast<std::uint32_t>(link), {batch[0].begin(), batch[0].end()}});
+    return next_send_id++;
+  }
+  [[nodiscard]] SendRate get_send_rate(LinkId /*link*/) const override { return {}; }
+  [[nodiscard]] bool has_queued_datagrams(LinkId /*link*/) const override { return false; }
+  void report_loss(LinkId /*link*/, Epoch /*epoch*/, SequenceNumber /*first_sequence*/,
+                   std::uint64_t /*count*/) override {}
+  void set_relay_delay(Duration /*delay*/) override {}
+  void inherit_paths(LinkId /*link*/, LinkId /*previous*/) override {}
+
+  std::vector<Message> messages;
+  SendId next_send_id = 0;
+
+ private:
+  const TimePoint& now_;
+  Peer gateway_{"g"};
+};
+
+/// The robot r1 is at gateway 1, and r2 at gateway 2.
+class OperatorStationTest : public testing::Test {
+ protected:
+  using Requests = std::vector<std::pair<std::uint32_t, LeaseAction>>;
+
+  OperatorStationTest() {
+    for (std::uint32_t link = 0; link < kGatewayCount; ++link) {
+      station.handle_event({PeerId{link}, 1, Connected{}});
+    }
+  }
+
+  static std::string get_name(PeerId robot) { return fmt::format("r{}", get_home(robot)); }
+  static std::uint32_t get_home(PeerId robot) { return static_cast<std::uint32_t>(robot); }
+  static SessionId get_session(PeerId robot) { return SessionId{100 + get_home(robot)}; }
+
+  void receive_message(std::uint32_t link, const ControlMessage& message) {
+    const EncodedMessage bytes = encode_control_message(message);
+    station.handle_delivery({PeerId{link}, 1, 0, kControlChannel, now, now + 50ms, bytes});
+  }
+  void receive_answer(PeerId robot, std::uint32_t link, RequestProgress progress) {
+    receive_message(link, GatewayAnswer{progress, false, get_name(robot)});
+  }
+  void receive_status(PeerId robot, LeaseStatus status = {}, std::uint32_t link = 0) {
+    link = link != 0 ? link : get_home(robot);
+    status.identity = {InstanceId{link}, InstallationId{link}};
+    receive_message(link, RelayedMessage{7, encode_control_message(status), get_name(robot)});
+  }
+  void receive_grant(PeerId robot) {
+    receive_status(robot,
+                   {.session = get_session(robot), .remaining_time = 3s, .operator_name = "a"});
+  }
+  /// Every gateway but `silent_link` answers.
+  void answer_lookup(PeerId robot, std::uint32_t silent_link = kGatewayCount) {
+    for (std::uint32_t link = 0; link < kGatewayCount; ++link) {
+      if (link != get_home(robot) && link != silent_link) {
+        receive_answer(robot, link, RequestProgress::elsewhere);
+      }
+    }
+    receive_status(robot);
+  }
+  void acquire_lease(PeerId robot) {
+    ASSERT_TRUE(station.acquire_lease(robot, get_name(robot), get_session(robot)));
+  }
+  void observe_robot(PeerId robot) {
+    ASSERT_TRUE(station.set_observing(robot, get_name(robot), true));
+    answer_lookup(robot);
+  }
+  void drive_robot(PeerId robot) {
+    acquire_lease(robot);
+    answer_lookup(robot);
+    receive_grant(robot);
+    endpoint.messages.clear();
+  }
+  void run_tick() { station.handle_tick(now += kTickInterval); }
+  [[nodiscard]] SendResult send_command(PeerId robot) {
+    return station.send_commands(robot, std::array{to_payload("drive")}, {.token = 1});
+  }
+  /// Returns the requests for `robot` since the previous call.
+  Requests take_requests(PeerId robot) {
+    Requests requests;
+    std::erase_if(endpoint.messages, [&](const RecordingStation::Message& message) {
+      const auto request = decode_message_as<LeaseRequest>(message.bytes);
+      if (request && request->name == get_name(robot)) {
+        requests.emplace_back(message.link, request->action);
+      }
+      return request && request->name == get_name(robot);
+    });
+    return requests;
+  }
+  [[nodiscard]] const AccessChange& get_access(PeerId robot) const {
+    return station.find_robot(robot)->get_access();
+  }
+  template <typename Detail>
+  [[nodiscard]] std::vector<Detail> list_events(PeerId robot) const {
+    std::vector<Detail> details;
+    for (const Event& event : host.events) {
+      if (const auto* detail = std::get_if<Detail>(&event.detail);
+          detail != nullptr && event.peer == robot) {
+        details.push_back(*detail);
+      }
+    }
+    return details;
+  }
+
+  TimePoint now = kStart;
+  RecordingStation endpoint{now};
+  FakeHost host;
+  OperatorStation station{{.command_channel_offset = 128}, endpoint, host};
+};
+
+TEST_F(OperatorStationTest, OnlyGatewayAndStandbyOfRobotGetItsSteadyRequests) {
+  drive_robot(kFirst);
+  run_tick();
+  receive_answer(kFirst, 3, RequestProgress::idle_standby);
+  take_requests(kFirst);
+  for (int count = 0; count < 200; ++count) {
+    receive_grant(kFirst);
+    run_tick();
+    ASSERT_THAT(take_requests(kFirst),
+                ElementsAre(Pair(1, LeaseAction::renew), Pair(3, LeaseAction::renew)));
+  }
+}
+
+TEST_F(OperatorStationTest, ParkedRequestIsRepeatedBeforeItExpires) {
+  observe_robot(kFirst);
+  take_requests(kFirst);
+  for (int count = 0; count < 650; ++count) {
+    receive_status(kFirst);
+    run_tick();
+  }
+  EXPECT_EQ(std::ranges::count(take_requests(kFirst), 0, &Requests::value_type::first), 2);
+}
+
+TEST_F(OperatorStationTest, SilentGatewayCostsItsRoundTripAndAMargin) {
+  acquire_lease(kFirst);
+  take_requests(kFirst);
+  answer_lookup(kFirst, 3);
+  EXPECT_THAT(take_requests(kFirst), IsEmpty());
+  ASSERT_LE(station.get_next_timeout(), kStart + kLinkRtt + 20ms);
+  station.handle_timeout(now = station.get_next_timeout());
+  EXPECT_THAT(take_requests(kFirst), testing::Contains(Pair(1, LeaseAction::acquire)));
+}
+
+TEST_F(OperatorStationTest, WaitsForStatusOfSecondRobotAndAcquiresNeither) {
+  acquire_lease(kFirst);
+  receive_answer(kFirst, 3, RequestProgress::forwarded);
+  answer_lookup(kFirst, 3);
+  for (int count = 0; count < 51; ++count) {
+    run_tick();
+    if (station.find_robot(kFirst) != nullptr) {
+      receive_status(kFirst);
+    }
+    if (count >= 5) {
+      receive_status(kFirst, {}, 3);
+    }
+  }
+  EXPECT_THAT(take_requests(kFirst), testing::Each(Pair(testing::_, LeaseAction::query)));
+  EXPECT_THAT(list_events<AccessChange>(kFirst).back().error, HasSubstr("two running robots"));
+}
+
+TEST_F(OperatorStationTest, SecondRobotAtSkippedGatewayEndsTakeover) {
+  acquire_lease(kFirst);
+  answer_lookup(kFirst, 3);
+  run_tick();
+  receive_grant(kFirst);
+  ASSERT_TRUE(send_command(kFirst));
+  receive_status(kFirst, {}, 3);
+  EXPECT_FALSE(send_command(kFirst));
+  EXPECT_THAT(get_access(kFirst).error, HasSubstr("two running robots"));
+}
+
+TEST_F(OperatorStationTest, SecondRobotThatStartsLaterDoesNotEndTakeover) {
+  drive_robot(kFirst);
+  receive_status(kFirst, {}, 3);
+  EXPECT_TRUE(send_command(kFirst));
+}
+
+TEST_F(OperatorStationTest, SwitchToObservedRobotAcquiresAtOnceAndReleasesPreviousOne) {
+  observe_robot(kSecond);
+  drive_robot(kFirst);
+  ASSERT_TRUE(send_command(kFirst));
+  endpoint.messages.clear();
+
+  acquire_lease(kSecond);
+
+  EXPECT_EQ(decode_message_as<LeaseRequest>(endpoint.messages.front().bytes).value().command_count,
+            1);
+  EXPECT_THAT(take_requests(kFirst), testing::Contains(Pair(1, LeaseAction::release)));
+  EXPECT_THAT(take_requests(kSecond), ElementsAre(Pair(2, LeaseAction::acquire)));
+  EXPECT_FALSE(send_command(kFirst) || send_command(kSecond));
+  receive_grant(kSecond);
+  EXPECT_FALSE(send_command(kFirst));
+  ASSERT_TRUE(send_command(kSecond));
+  EXPECT_EQ(decode_message_as<Command>(endpoint.messages.back().bytes).value().session,
+            get_session(kSecond));
+}
+
+TEST_F(OperatorStationTest, SecondTakeoverOfRobotWaitsForReleaseOfFirst) {
+  drive_robot(kFirst);
+  station.release_lease();
+  ASSERT_TRUE(station.acquire_lease(kFirst, "r1", SessionId{9}));
+  receive_grant(kFirst);
+  run_tick();
+  EXPECT_THAT(take_requests(kFirst), testing::Each(Pair(testing::_, LeaseAction::release)));
+  receive_status(kFirst);
+  EXPECT_THAT(take_requests(kFirst), testing::Contains(Pair(1, LeaseAction::acquire)));
+}
+
+TEST_F(OperatorStationTest, ResetOfReleasedRobotFollowsOutcomeOfItsLastCommand) {
+  drive_robot(kFirst);
+  const SendId send_id = send_command(kFirst).value();
+  station.release_lease();
+  receive_status(kFirst);
+  run_tick();
+  EXPECT_EQ(get_access(kFirst), AccessChange{});
+  EXPECT_THAT(list_events<Reset>(kFirst), IsEmpty());
+  station.handle_event(
+      {kFirst, 1,
+       OutcomeReport{
+           .first_send_id = send_id, .count = 1, .outcome = Outcome::delivered, .first_token = 1}});
+  endpoint.messages.clear();
+  run_tick();
+  EXPECT_EQ(list_events<OutcomeReport>(kFirst).at(0).outcome, Outcome::delivered);
+  EXPECT_THAT(list_events<Reset>(kFirst), ElementsAre(Reset{ResetReason::closed}));
+  EXPECT_THAT(station.get_robots(), IsEmpty());
+  EXPECT_EQ(take_requests(kFirst).size(), kGatewayCount);  // They end the parking.
+}
+
+TEST_F(OperatorStationTest, ReportsExpiryThatRenewalEndsBeforeNextTick) {
+  drive_robot(kFirst);
+  now += 3001ms;
+  receive_grant(kFirst);
+  EXPECT_THAT(list_events<LeaseChange>(kFirst),
+              ElementsAre(LeaseChange{"a"}, LeaseChange{}, LeaseChange{"a"}));
+  EXPECT_TRUE(send_command(kFirst));
+}
+
+TEST_F(OperatorStationTest, ObserverReadsCommandsAboveOffsetAndAsksForKeyframeWithRefusedSend) {
+  host.read_channels = make_channel_set(std::vector<ChannelId>{0, 130});
+  observe_robot(kFirst);
+  now += kTickInterval;
+  EXPECT_FALSE(send_command(kFirst));
+  const auto request = decode_message_as<LeaseRequest>(endpoint.messages.back().bytes).value();
+  EXPECT_THAT(request.read_channels, ElementsAre(0));
+  EXPECT_THAT(request.command_channels, ElementsAre(2));
+  EXPECT_EQ(request.state.reader_version, 1);
+  receive_message(
+      1,
+      RelayedDatagram{get_stream_id("r1", InstanceId{1}), {.channel = 2}, to_payload("drive"), 1});
+  EXPECT_THAT(host.deliveries, ElementsAre("drive"));
+}
+
+TEST_F(OperatorStationTest, RefusesMoreRobotsThanAGatewayServes) {
+  for (std::uint32_t robot = 0; robot < OperatorStation::kMaxRobotCount; ++robot) {
+    ASSERT_TRUE(station.set_observing(PeerId{robot}, get_name(PeerId{robot}), true));
+  }
+  EXPECT_THAT(get_error(station.set_observing(PeerId{5000}, "r5000", true)), HasSubstr("at most"));
+}
+
+}  // namespace
+}  // namespace mpdgram::takeover
