@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/quote.h"
 #include "cli/commands.h"
+#include "runtime/io/heap.h"
 #include "runtime/timeline/timeline_output.h"
 
 namespace mpdgram::cli {
@@ -51,6 +52,9 @@ void add_time_option(CLI::App& command, const std::string& name, WallTime& time,
 int run_events(const EventsArguments& arguments) {
   if (arguments.query.since > arguments.query.until) {
     return report_error({"--since is later than --until"});
+  }
+  if (arguments.query.has_all_robots) {
+    io::limit_heap_block_size();  // It would make one robot's events a third slower.
   }
   auto result = timeline::read_timeline(arguments.paths, arguments.query);
   if (!result) {

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/output_option.h"
 #include "runtime/io/file_descriptor.h"
+#include "runtime/io/heap.h"
 #include "runtime/reconcile/output.h"
 
 namespace mpdgram::cli {
@@ -17,6 +18,7 @@ struct ReconcileArguments {
 };
 
 int run_reconcile(const ReconcileArguments& arguments) {
+  io::limit_heap_block_size();
   auto log_index = reconcile::index_logs(arguments.paths);
   if (!log_index) {
     return report_error(log_index.error());

@@ -1,6 +1,5 @@
 // Assembles a gateway process from its workers.
 
-#include <malloc.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -14,12 +13,12 @@
 #include "daemon/services/gateway_service.h"
 #include "daemon/services/services.h"
 #include "daemon/services/supervisor.h"
+#include "runtime/io/heap.h"
 #include "runtime/io/parallel.h"
 
 namespace mpdgram::daemon {
 namespace {
 
-constexpr int kMinMappedBlockSize = 2 << 20;
 /// For everything but the channels' sockets.
 constexpr std::size_t kReservedDescriptorCount = 32;
 /// 19 while idle, 1 for a log segment, 1 for a client, and 4 while another client attaches.
@@ -171,9 +170,7 @@ class GatewayDaemon {
 }  // namespace
 
 Result<void> run_gateway(const GatewayServiceConfig& config) {
-  // By default, glibc raises this threshold to the largest freed block. The heap of each thread
-  // then keeps the temporary tables of a reload or a scrape: over 100 MiB with 100,000 keys.
-  ::mallopt(M_MMAP_THRESHOLD, kMinMappedBlockSize);
+  io::limit_heap_block_size();  // A reload of 100,000 keys has large temporary tables.
   return Supervisor::open(DaemonRole::gateway, config.worker_count)
       .and_then([&](Supervisor supervisor) {
         auto peers = gateway::PeerDirectory{}.replace_peers(config.endpoint.robots);

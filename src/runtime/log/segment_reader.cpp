@@ -126,7 +126,8 @@ void add_corrupt_range(SegmentDamage& damage, ByteRange range) {
 }  // namespace
 
 Result<SegmentDamage> parse_segment(std::span<const std::byte> segment,
-                                    const CommitVisitor& visitor) {
+                                    const CommitVisitor& visitor,
+                                    ChecksumFunction compute_payload_checksum) {
   const auto header = parse_segment_header(segment);
   if (!header) {
     return tl::unexpected{header.error()};
@@ -140,7 +141,7 @@ Result<SegmentDamage> parse_segment(std::span<const std::byte> segment,
   const std::size_t content_size = parse_segment_tail(**header, segment).content_size;
   Commit commit;
   for (std::size_t offset = (*header)->get_size(); offset < content_size;) {
-    const auto payload = parse_frame(segment.subspan(offset));
+    const auto payload = parse_frame(segment.subspan(offset), compute_payload_checksum);
     const std::size_t end_offset =
         payload ? offset + kFrameHeaderSize + payload->size() : find_frame(segment, offset + 1);
     if (payload && decoder.decode_commit(*payload, commit)) {
@@ -188,8 +189,9 @@ Result<std::vector<std::byte>> read_segment_bytes(const SegmentFile& file, std::
 
 Result<SegmentDamage> read_segment(const SegmentFile& file, const CommitVisitor& visitor) {
   return read_segment_bytes(file)
-      .and_then(
-          [&](const std::vector<std::byte>& segment) { return parse_segment(segment, visitor); })
+      .and_then([&](const std::vector<std::byte>& segment) {
+        return parse_segment(segment, visitor, file.compute_payload_checksum);
+      })
       .map([&](const SegmentDamage& damage) {
         return !file.header && has_segment_id(file.path)
                    ? SegmentDamage{.corrupt_ranges = {{0, file.size}}}

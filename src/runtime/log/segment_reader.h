@@ -32,8 +32,9 @@ using CommitVisitor = std::function<void(const Commit&)>;
 
 /// Calls `visitor` for each intact commit of `segment`, in order. Fails for an unsupported version.
 /// `segment` must not include the trailer.
-[[nodiscard]] Result<SegmentDamage> parse_segment(std::span<const std::byte> segment,
-                                                  const CommitVisitor& visitor);
+[[nodiscard]] Result<SegmentDamage> parse_segment(
+    std::span<const std::byte> segment, const CommitVisitor& visitor,
+    ChecksumFunction compute_payload_checksum = compute_checksum);
 
 /// The state of a segment's file at one time.
 struct SegmentFile {
@@ -51,6 +52,7 @@ struct SegmentFile {
   std::optional<WallTime> start_time;  ///< Of the first commit, whose checksum is not verified.
   std::optional<WallTime> end_time;    ///< Of the last commit, unless that is large or damaged.
   bool is_original = false;  ///< Whether the file has the identity in its header, unlike a copy.
+  ChecksumFunction compute_payload_checksum = compute_checksum;  ///< See parse_frame.
 };
 
 [[nodiscard]] Result<SegmentFile> inspect_segment(const std::filesystem::path& path);

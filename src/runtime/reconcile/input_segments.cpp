@@ -1,5 +1,7 @@
 #include "runtime/reconcile/input_segments.h"
 
+#include <zlib.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -10,6 +12,11 @@
 
 namespace mpdgram::reconcile {
 namespace {
+
+/// It is several times faster than the library's, which must not depend on zlib.
+std::uint32_t compute_zlib_checksum(std::span<const std::byte> bytes) {
+  return ::crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
+}
 
 log::SegmentName get_segment_name(const log::SegmentFile& file) {
   return file.header ? log::SegmentName{file.header->worker_index, file.header->segment_index}
@@ -102,6 +109,7 @@ Result<std::vector<InputSegment>> find_input_segments(std::span<const std::files
   for (const auto& path : std::exchange(*segment_paths, {})) {
     if (const auto file = log::inspect_segment(path)) {
       copies.push_back({*file, get_segment_name(*file)});
+      copies.back().file.compute_payload_checksum = compute_zlib_checksum;
     } else {
       skipped.add_segment_error(file.error());
     }

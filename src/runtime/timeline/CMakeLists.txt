@@ -1,1 +1,1 @@
-mpdgram_add_module(timeline DEPENDS mpdgram_reconcile ZLIB::ZLIB)
+mpdgram_add_module(timeline DEPENDS mpdgram_reconcile)

@@ -1,7 +1,5 @@
 #include "runtime/timeline/segment_filter.h"
 
-#include <zlib.h>
-
 #include <algorithm>
 #include <cstring>
 #include <mutex>
@@ -24,10 +22,6 @@ struct SegmentPrefix {
   PublicKey robot_key;
 };
 
-std::uint32_t compute_zlib_checksum(Bytes bytes) {
-  return ::crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
-}
-
 bool contains_bytes(Bytes segment, Bytes pattern) {
   return ::memmem(segment.data(), segment.size(), pattern.data(), pattern.size()) != nullptr;
 }
@@ -36,7 +30,8 @@ bool contains_bytes(Bytes segment, Bytes pattern) {
 /// `is_last` returns true.
 std::size_t skip_frames(const log::SegmentFile& file, Bytes segment, auto is_last) {
   std::size_t offset = std::min(file.header->get_size(), segment.size());
-  while (const auto payload = log::parse_frame(segment.subspan(offset), compute_zlib_checksum)) {
+  while (const auto payload =
+             log::parse_frame(segment.subspan(offset), file.compute_payload_checksum)) {
     offset += log::kFrameHeaderSize + payload->size();
     if (is_last(*payload)) {
       break;
@@ -68,13 +63,16 @@ std::set<PublicKey> find_keys_of_name(const log::SegmentFile& file, const std::s
   if (!segment || !contains_bytes(*segment, pattern)) {
     return keys;
   }
-  std::ignore = log::parse_segment(*segment, [&](const log::Commit& commit) {
-    for (const ConnectionOpenedRecord& record : commit.batch.opened) {
-      if (record.peer_name == robot) {
-        keys.insert(record.robot_key);
-      }
-    }
-  });
+  std::ignore = log::parse_segment(
+      *segment,
+      [&](const log::Commit& commit) {
+        for (const ConnectionOpenedRecord& record : commit.batch.opened) {
+          if (record.peer_name == robot) {
+            keys.insert(record.robot_key);
+          }
+        }
+      },
+      file.compute_payload_checksum);
   return keys;
 }
 
