@@ -79,7 +79,7 @@ std::vector<std::string> list_daemon_arguments(const HostContext& host,
   std::ranges::transform(arguments, pointers.begin(),
                          [](std::string& text) { return text.data(); });
   if (::dup2(messages.get(), STDERR_FILENO) >= 0) {
-    ::execv("/proc/self/exe", pointers.data());
+    ::execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), pointers.data());
   }
   throw std::system_error{errno, std::generic_category(), "cannot execute the gateway daemon"};
 }

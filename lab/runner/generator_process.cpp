@@ -19,6 +19,12 @@ using history::TrueTime;
 /// An uplink packet leaves up to one window late.
 constexpr Duration kMaxGeneratorWindow = std::chrono::milliseconds{1};
 
+/// A further robot boots only while the generator lags by less. If thousands booted at once, their
+/// key exchanges would delay each other beyond their timeouts.
+constexpr Duration kMaxBootLag = std::chrono::milliseconds{50};
+/// By then, the gateways have ended every connection.
+constexpr Duration kMaxLag = std::chrono::seconds{15};
+
 /// Returns `robots`, and the operators of the preceding block of robots.
 std::vector<ProcessId> add_operators(const RunPlan& plan, std::span<const ProcessId> robots) {
   std::vector<ProcessId> processes{robots.begin(), robots.end()};
@@ -75,6 +81,7 @@ class Generator {
         start_traffic(time);
         continue;
       }
+      boot_next_host(time, check_lag(time));
       time = std::min(time + window, start_time);
       std::this_thread::sleep_for(origin_ + time - io::read_host_time());
       run_window(time);
@@ -85,7 +92,7 @@ class Generator {
     }
   }
 
-  void record_results() {
+  void write_histories() {
     shard_.wire_tap.flush_ranges();
     const ProcessId harness{ProcessRole::harness, 1 + processes_.front().index};
     const history::StreamIndex streams =
@@ -105,12 +112,33 @@ class Generator {
     for (const auto& robot_streams : streams.by_robot) {
       std::ranges::for_each(robot_streams, write_stream);
     }
+  }
+
+  void record_network_result() {
     host_.attempt.record_emulator_result({network_->get_statistics(), bridge_.get_health()});
   }
 
  private:
   [[nodiscard]] TrueTime to_virtual_time(TrueTime host_time) const {
     return host_time == history::kEndOfTime ? host_time : host_time - origin_.time_since_epoch();
+  }
+
+  /// Returns how long ago `time` was.
+  [[nodiscard]] Duration check_lag(TrueTime time) const {
+    const Duration lag = io::read_host_time() - origin_ - time;
+    if (lag > kMaxLag) {
+      throw std::runtime_error{
+          fmt::format("the generator of {} robots and operators is {} s behind; raise "
+                      "--generators, or add hosts",
+                      hosts_.size(), lag / std::chrono::seconds{1})};
+    }
+    return lag;
+  }
+
+  void boot_next_host(TrueTime time, Duration lag) {
+    if (booted_count_ < hosts_.size() && lag < kMaxBootLag) {
+      hosts_[booted_count_++].set_boot_time(time);
+    }
   }
 
   void start_traffic(TrueTime time) {
@@ -130,8 +158,8 @@ class Generator {
         destinations_[packet.flow.robot]->add_arrival(packet);
       }
     });
-    for (simulator::SimulatedHost& host : hosts_) {
-      host.run_window(window_end);
+    for (std::size_t index = 0; index < booted_count_; ++index) {
+      hosts_[index].run_window(window_end);
     }
     bridge_.receive_packets(window_end);
     shard_.network.finish_window(TimePoint{window_end});
@@ -142,7 +170,7 @@ class Generator {
       if (processes_[index].role == ProcessRole::robot) {
         EndpointStatus& status =
             host_.status.get_endpoint(ProcessRole::robot, processes_[index].index);
-        status.is_open = true;
+        status.is_open = booted_count_ == hosts_.size();
         status.is_connected = !hosts_[index].is_connecting();
       }
     }
@@ -162,6 +190,7 @@ class Generator {
   std::vector<simulator::SimulatedHost*> destinations_{
       scenario_.get_client_count()};  ///< By client.
   simulator::ArrivalBuffer arrivals_;
+  std::size_t booted_count_ = 0;
   bool has_started_ = false;
 };
 
@@ -169,8 +198,14 @@ class Generator {
 
 void run_generator_process(const HostContext& host, std::span<const ProcessId> robots) {
   Generator generator{host, robots};
-  generator.run_hosts();
-  generator.record_results();
+  try {
+    generator.run_hosts();
+  } catch (const std::runtime_error&) {
+    generator.write_histories();  // Otherwise, nobody has offered what the gateways received.
+    throw;
+  }
+  generator.write_histories();
+  generator.record_network_result();
 }
 
 }  // namespace mpdgram::runner

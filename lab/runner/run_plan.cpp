@@ -26,33 +26,44 @@ constexpr std::uint16_t kFirstLoopbackPort = 20000;
 constexpr double kEmulatorWorkerRate = 7'500;
 constexpr double kGeneratorRate = 25'000;
 constexpr double kGatewayWorkerRate = 30'000;
+/// A generator spends as much on a robot's timers as on this many datagrams per second.
+constexpr double kIdleRobotRate = 20;
 /// Hosts must agree on the emulators' worker count, so it cannot depend on their processors.
 constexpr std::size_t kMaxSharedWorkerCount = 8;
 
-/// Returns how many threads, from 1 to `max_count`, each of `process_count` processes needs for its
-/// share of the traffic.
-std::size_t count_needed_workers(const scenario::Scenario& scenario, double worker_rate,
-                                 std::size_t process_count, std::size_t max_count) {
-  double datagram_rate = 0;
+double sum_datagram_rates(const scenario::Scenario& scenario) {
+  double rate = 0;
   for (const scenario::Traffic& traffic : scenario.traffic) {
-    datagram_rate += traffic.rate_pps * traffic.robots.size();
+    // A relayed datagram crosses two connections.
+    const int leg_count = traffic.peer == scenario::TrafficPeer::operator_station ? 2 : 1;
+    rate += leg_count * traffic.rate_pps * traffic.robots.size();
   }
-  const auto count =
-      static_cast<std::size_t>(std::ceil(datagram_rate / worker_rate / process_count));
+  return rate;
+}
+
+/// Returns how many threads, from 1 to `max_count`, each of `process_count` processes needs for its
+/// share of work that keeps `busy_count` threads busy.
+std::size_t count_needed_workers(double busy_count, std::size_t process_count,
+                                 std::size_t max_count) {
+  const auto count = static_cast<std::size_t>(std::ceil(busy_count / process_count));
   return std::max<std::size_t>(std::min(count, max_count), 1);
 }
 
 void choose_worker_counts(RunPlan& plan, std::size_t emulator_count) {
   const std::size_t core_count = std::thread::hardware_concurrency();
   const std::size_t gateway_count = plan.scenario.gateway_count;
+  const double rate = sum_datagram_rates(plan.scenario);
   if (plan.options.emulator_worker_count == 0) {
+    const double busy_count =
+        plan.options.has_daemons
+            ? (rate + kIdleRobotRate * plan.scenario.robot_count) / kGeneratorRate
+            : rate / kEmulatorWorkerRate;
     plan.options.emulator_worker_count = count_needed_workers(
-        plan.scenario, plan.options.has_daemons ? kGeneratorRate : kEmulatorWorkerRate,
-        emulator_count, plan.has_host_list() ? kMaxSharedWorkerCount : core_count / 2);
+        busy_count, emulator_count, plan.has_host_list() ? kMaxSharedWorkerCount : core_count / 2);
   }
   if (plan.options.gateway_worker_count == 0) {
     plan.options.gateway_worker_count = plan.scenario.gateway_worker_count.value_or(
-        count_needed_workers(plan.scenario, kGatewayWorkerRate, gateway_count,
+        count_needed_workers(rate / kGatewayWorkerRate, gateway_count,
                              plan.has_host_list() ? core_count : core_count / 4 / gateway_count));
   }
 }

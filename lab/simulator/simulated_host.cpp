@@ -72,7 +72,7 @@ void SimulatedHost::start_traffic(history::TrueTime start_time) {
 
 void SimulatedHost::run_window(history::TrueTime window_end) {
   if (std::exchange(is_initial_start_due_, false)) {
-    shard_.now = {};
+    shard_.now = boot_time_;
     start_process();
   }
   auto arrival = arrivals_.begin();
@@ -214,17 +214,17 @@ void SimulatedHost::record_transition(history::Transition transition, Duration s
 void SimulatedHost::start_process() {
   id_.incarnation = started_process_count_++;
   const auto monitors = id_.role == history::ProcessRole::gateway
-                                   ? std::make_shared<gateway::SharedMonitors>()
-                                   : nullptr;
+                            ? std::make_shared<gateway::SharedMonitors>()
+                            : nullptr;
   applied_list_change_count_ = 0;
   if (id_.role != history::ProcessRole::gateway) {
     open_membership();
   }
   for (SimulatedDisk& disk : disks_) {
     SimulatedWorker& worker = workers_.emplace_back(
-        id_, WorkerEnvironment{fleet_, shard_, disk, *recorders_[id_.incarnation],
-                               latest_epoch_ + 1, workers_.size(), monitors,
-                               takeover_, stored_grant_, membership_});
+        id_,
+        WorkerEnvironment{fleet_, shard_, disk, *recorders_[id_.incarnation], latest_epoch_ + 1,
+                          workers_.size(), monitors, takeover_, stored_grant_, membership_});
     if (traffic_start_) {
       worker.get_application().start_traffic(*traffic_start_);
     }

@@ -51,6 +51,8 @@ class SimulatedHost {
   SimulatedHost& operator=(const SimulatedHost&) = delete;
   ~SimulatedHost() { destroy_workers(); }
 
+  /// Sets when the first window begins, which is otherwise at time 0.
+  void set_boot_time(history::TrueTime time) { boot_time_ = time; }
   /// `start_time` is the end of the latest window.
   void start_traffic(history::TrueTime start_time);
   /// Takes the arrivals of the next window in order of time. They must stay valid through it.
@@ -92,6 +94,7 @@ class SimulatedHost {
   std::vector<emulation::Packet*> arrivals_;
   history::TrueTime wake_time_ = history::kEndOfTime;
   history::TrueTime next_action_time_ = history::kEndOfTime;
+  history::TrueTime boot_time_{};
   bool is_initial_start_due_;
   bool is_paused_ = false;
 

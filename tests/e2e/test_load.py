@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from pathlib import Path
 
 from commands import run_command
@@ -94,6 +95,21 @@ def test_crash_of_a_daemon_fails_the_run_and_leaves_no_process(fleet):
     assert run.wait_for_exit() == 1
     assert "gateway-0: the daemon was killed by signal 9; see" in run.read_log()
     wait_until(lambda: all(map(has_ended, daemon_ids)), "every daemon has ended")
+
+
+def test_generator_that_falls_far_behind_fails_the_run(fleet):
+    output = fleet.directory / "output"
+    run = fleet.start_process("load", fleet.binary, "load", write_scenario(fleet),
+                              "--generators=1", f"--output-dir={output}")
+    wait_for_traffic_start(output)
+    generator_id = list_children(run)["robot-0"]
+
+    os.kill(generator_id, signal.SIGSTOP)
+    time.sleep(15.5)
+    os.kill(generator_id, signal.SIGCONT)
+
+    assert run.wait_for_exit() == 1
+    assert "s behind; raise --generators" in run.read_log()
 
 
 def test_changing_gateway_list_is_refused(fleet):
