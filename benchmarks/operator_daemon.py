@@ -217,7 +217,11 @@ def run_idle_operators(binary: Path, operator_count: int) -> None:
         names = [f"operator-{index}" for index in range(operator_count)]
         deployment.write_keys("robots.txt", ROBOT_NAMES)
         deployment.write_keys("operators.txt", names)
+        # The operators would evict the gateway's caches. Each process inherits the affinity.
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[:1])
         deployment.start_gateways(1, 3)
+        os.sched_setaffinity(0, cores[1:] or cores)
         (gateway,) = deployment.gateways.values()
         idle_cores = measure_cores(gateway, 3)
         for index, name in enumerate(names):
@@ -225,10 +229,10 @@ def run_idle_operators(binary: Path, operator_count: int) -> None:
                                            "--timeout-s=3600").wait_for_log(": connected")
         time.sleep(IDLE_DURATION_S)
         # The period covers one repetition of each parked request.
-        cores = measure_cores(gateway, 30) - idle_cores
+        load = measure_cores(gateway, 30) - idle_cores
         if "connection reset" in gateway.read_log():
             raise RuntimeError("an operator has lost its connection")
-        print(f"| {operator_count} operators whose robots are elsewhere | {cores:.3f} cores |")
+        print(f"| {operator_count} operators whose robots are elsewhere | {load:.3f} cores |")
 
 
 def run_fleet(binary: Path, gateway_count: int, run_count: int) -> None:
