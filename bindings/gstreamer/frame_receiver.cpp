@@ -48,6 +48,7 @@ void FrameReceiver::poll_events() {
       const PeerId robot =
           access->lease == AccessState::active ? event->peer : driven_robot_.value_or(kDefaultPeer);
       if (std::exchange(driven_robot_, robot).value_or(robot) != robot) {
+        assembler_.discard_frame();
         reset_stream();
       }
     }

@@ -56,6 +56,8 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
                    LeaseEndReason::expired},
        "02 0504 0405 0804 0801 1003 1407 188202 1c01 2006 2403 29016f 2d0109 3004 350105 "
        "3d0106 4003 4402 4802 4d06 0407 0808 0c01 5104 0403 0804 5409"},
+      {LeaseStatus{.link_quality = LinkQuality{.paths = {{"a", PathStatus::failed, 5us}}}},
+       "02 610a 0508 050161 0807 0c904e"},
       {Command{SessionId{7}, 6, {3, 2, 5, 4, true, true}, to_payload("p")},
        "03 0407 0806 0d0e 0403 0802 0c05 1004 1401 1801 1c01 110170"},
       {RelayedMessage{5, to_payload("p"), "r"}, "04 0405 090170 0d0172"},

@@ -11,8 +11,11 @@ using namespace std::chrono_literals;
 /// An operator contacts a restarted gateway within 1 s.
 constexpr Duration kAbsenceTimeout = 1500ms;
 /// A robot that has lost its operator queries many gateways per round, at first at the operator's
-/// rate of requests. Any other robot queries one.
+/// rate of requests. Any other robot queries a few, to cover the zones within an operator's
+/// timeout.
 constexpr std::size_t kMaxRoundSize = 32;
+constexpr std::size_t kMaxIdleRoundSize = 3;
+constexpr std::size_t kIdleRoundsPerCycle = 6;
 constexpr std::size_t kFastRoundCount = 10;
 constexpr Duration kFastRoundInterval = 100ms;
 constexpr Duration kRoundInterval = 500ms;
@@ -112,7 +115,10 @@ std::vector<PeerId> OperatorLocator::list_targets(PeerId current_gateway) {
   }
   std::erase(zones, std::vector<PeerId>{});
   std::vector<PeerId> targets;
-  const std::size_t count = contact_ == OperatorContact::lost ? kMaxRoundSize : 1;
+  const std::size_t count =
+      contact_ == OperatorContact::lost
+          ? kMaxRoundSize
+          : std::min(1 + zones.size() / kIdleRoundsPerCycle, kMaxIdleRoundSize);
   for (std::size_t step = 0; step < count && !zones.empty(); ++step) {
     const std::size_t index = next_target_index_++;
     const std::vector<PeerId>& zone = zones[index % zones.size()];
