@@ -84,8 +84,8 @@ def test_only_marked_pictures_differ_with_concealment(fleet, stream_format):
 
         pictures = list(viewer.pictures)
         flagged_times = {frame.pts for frame in list(viewer.frames) if frame.is_corrupted}
-        assert {picture.corner for picture in pictures
-                if picture.pts in flagged_times} == {bytes([178] * 4)}
+        assert {(picture.corner, picture.is_corrupted) for picture in pictures
+                if picture.pts in flagged_times} == {(bytes([178] * 4), True)}
         wait_for_equal_pictures(sender, [
             *(picture for picture in pictures if picture.pts not in flagged_times),
             *list(recorder.pictures)])
