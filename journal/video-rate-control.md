@@ -70,3 +70,27 @@ and is not built.
   token bucket the rate returned before the bucket had refilled: 85% of the frames were decoded, and 96% with 600 ms.
 - That the message rule is free. It concentrates a stream on one path, which empties that path's token bucket sooner.
   At 95 ms it cost 12 points there; 80 ms is the compromise.
+
+## The ramp, and shared bottlenecks
+
+Each path used to vouch for 1 Mbit/s plus 1.4 times its throughput. With 80% published and an encoder below its target, the loop gain was about 1.06, an unused path counted for little,
+and the operator's leg started from nothing. So a takeover dropped 12 Mbit/s to under 2 for about 6 s.
+
+The table is from a review's model of the elements and of x264 inside the simulator, with slices: four cameras of 3 Mbit/s, 12 seeds that were not used for tuning, 60 s each.
+Cells are the frozen time in % and the Mbit/s. The recordings have queue reports. The first row's transport is about a dozen commits older. In the middle two rows, the new rate also reached the capacity prober by mistake.
+
+| Rule | Modems | Seconds to 90% | Both paths behind 7 Mbit/s | Two modems of 5 Mbit/s | Policers | Verizon, T-Mobile | Verizon, AT&T |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.4 per path | 0.13, 8.9 | 8.9 | 0, 4.7 | 0.41, 4.1 | 0.16, 4.3 | 0.54, 6.0 | 3.8, 2.3 |
+| 2 for the connection, and 8 on the operator's leg | 0.29, 11.1 | 1.8 | 0, 4.1 | 0.53, 5.0 | 0.29, 4.4 | 0.58, 6.9 | 3.9, 2.6 |
+| That, with a plateau after a queue on all paths | 0.29, 11.1 | 1.8 | 0, 5.2 | 0.53, 5.0 | 0.29, 4.4 | 0.59, 6.8 | 4.0, 2.3 |
+| **As built: 4 on the operator's leg, and spikes also lower an unmeasured link** | 0.16, 11.1 | 2.0 | 0, 5.1 | 0.72, 5.0 | 0.33, 4.3 | 0.62, 6.6 | 3.9, 2.3 |
+
+- Behind a shared bottleneck each path measures the whole of it, so only the throughput bounds their sum. The higher gain overshot every 2 s, and the spike penalty then cut the rate to a quarter.
+  The plateau remembers the throughput at that moment, and leaves it cubically. It costs the AT&T pair 0.3 Mbit/s, where both links often stall by chance at once.
+- **The price is 0.2 to 0.3 points of frozen time on narrow modems and policers,** for a quarter more bits on modems.
+- **The goal of 2% at 3.5 Mbit/s on the AT&T pair is missed.** Other seeds give 2.7 to 4.2%. Using 90% of each link gave 2.4% and 2.5 Mbit/s against 2.7% and 2.6, and no rule left that curve.
+- **No bound at all on the operator's leg** gave 8.3 Mbit/s in a takeover's first second, against 5.0 with the factor 8, 2.7 with 4, and 1.1 before (ideal source, 10 seeds). All three new rules have the full rate after that second.
+  But an operator's link of 4 Mbit/s lost 40% of it without a bound, and 70% with 10 ms of jitter. The factor 8 lost 0 and 7%, and 4 loses 0 and 0.8%. A policer of 4 Mbit/s on that leg now costs 20% of the first second, against 0.4%.
+- Half the spike penalty with 80% of each link gave 4.6 Mbit/s on the shared bottleneck, and less on narrow paths. A slower rise in the sink cost a second of the ramp, and gained nothing.
+- Concealing frames with only a quarter of their slices would save 0.1 to 0.2 points. Not done: most of such a picture would be a guess.

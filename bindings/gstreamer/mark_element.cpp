@@ -35,7 +35,8 @@ void draw_border(GstVideoFrame* frame) {
     const int row_count = luma_thickness >> frame->info.finfo->h_sub[component];
     const int column_count = luma_thickness >> frame->info.finfo->w_sub[component];
     const guint depth = GST_VIDEO_FRAME_COMP_DEPTH(frame, component);
-    const unsigned number = kAmber.at(component) << (depth - 8 + frame->info.finfo->shift[component]);
+    const unsigned number = kAmber.at(component)
+                            << (depth - 8 + frame->info.finfo->shift[component]);
     const std::array value{static_cast<guint8>(number), static_cast<guint8>(number >> 8U)};
     for (int row = 0; row < height; ++row) {
       guint8* const samples = GST_VIDEO_FRAME_COMP_DATA(frame, component) +
@@ -43,7 +44,9 @@ void draw_border(GstVideoFrame* frame) {
       const bool is_edge_row = std::min(row, height - 1 - row) < row_count;
       for (int column = 0; column < width; ++column) {
         if (is_edge_row || std::min(column, width - 1 - column) < column_count) {
-          std::copy_n(value.begin(), (depth + 7) / 8, samples + std::ptrdiff_t{column} * GST_VIDEO_FRAME_COMP_PSTRIDE(frame, component));
+          std::copy_n(
+              value.begin(), (depth + 7) / 8,
+              samples + std::ptrdiff_t{column} * GST_VIDEO_FRAME_COMP_PSTRIDE(frame, component));
         }
       }
     }
@@ -86,8 +89,8 @@ void mpdgram_mark_class_init(MpdgramMarkClass* klass) {
     draw_border(frame);
     return GST_FLOW_OK;
   };
-  GstCaps* const caps =
-      gst_caps_from_string(GST_VIDEO_CAPS_MAKE("{ I420, YV12, NV12, NV21, Y42B, Y444, I420_10LE, I422_10LE, Y444_10LE, P010_10LE }"));
+  GstCaps* const caps = gst_caps_from_string(GST_VIDEO_CAPS_MAKE(
+      "{ I420, YV12, NV12, NV21, Y42B, Y444, I420_10LE, I422_10LE, Y444_10LE, P010_10LE }"));
   for (const auto& [name, direction] : {std::pair{"sink", GST_PAD_SINK}, {"src", GST_PAD_SRC}}) {
     gst_element_class_add_pad_template(GST_ELEMENT_CLASS(klass),
                                        gst_pad_template_new(name, direction, GST_PAD_ALWAYS, caps));

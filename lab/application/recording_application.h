@@ -37,10 +37,13 @@ class RecordingApplication : public TestApplication {
   struct RobotState {
     std::uint32_t offered_count = 0;
     std::uint32_t connection_count = 0;
+    double burst_credit = 0;  ///< The fraction of a datagram that shortened bursts have left.
   };
 
   [[nodiscard]] virtual SendResult send_batch(std::uint32_t robot, Batch batch,
                                               const SendOptions& options) = 0;
+  /// Returns nothing unless this is a robot.
+  [[nodiscard]] virtual std::optional<SendRate> get_send_rate() const { return std::nullopt; }
   /// Applies the scenario's settings for `scenario_time`. Returns the time of their next change.
   virtual Duration apply_settings(Duration /*scenario_time*/) { return Duration::max(); }
 
@@ -53,7 +56,8 @@ class RecordingApplication : public TestApplication {
   void handle_connected(std::uint32_t robot);
   void handle_reset(std::uint32_t robot);
   void run_timers(history::TrueTime now);
-  void make_offer(const ScheduledOffer& offer);
+  [[nodiscard]] std::uint32_t limit_burst(const ScheduledOffer& offer);
+  void make_offer(ScheduledOffer offer);
   void sample_statistics();
 
   ApplicationContext context_;

@@ -18,6 +18,10 @@ class RobotApplication final : public RecordingApplication {
     return robot_.send_batch(batch, options);
   }
 
+  [[nodiscard]] std::optional<SendRate> get_send_rate() const override {
+    return robot_.get_send_rate();
+  }
+
   Duration apply_settings(Duration scenario_time) override {
     return configurator_.apply_settings(scenario_time);
   }

@@ -77,6 +77,7 @@ Traffic read_traffic(TableReader& table, const LoadContext& context, const Scena
       table.read_enum<TrafficPeer>("peer", {"gateway", "operator"}).value_or(traffic.peer);
   traffic.is_lease_exempt = table.read_boolean("lease_exempt").value_or(false);
   traffic.has_plain_socket = table.read_boolean("plain_socket").value_or(false);
+  traffic.follows_rate = table.read_boolean("follows_rate").value_or(false);
   traffic.priority = table.read_parsed("priority", parse_priority).value_or(traffic.priority);
   traffic.lifetime = read_lifetime(table, "lifetime_ms");
   traffic.capture_age =

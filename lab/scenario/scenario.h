@@ -50,6 +50,7 @@ struct Traffic {
   TrafficPeer peer = TrafficPeer::gateway;
   bool is_lease_exempt = false;
   bool has_plain_socket = false;  ///< In a takeover, its receiver only forwards the datagrams.
+  bool follows_rate = false;      ///< A robot shortens its bursts to a share of the published rate.
   Duration capture_age{};         ///< The part of the lifetime that has passed at the offer.
   std::optional<Duration> phase;  ///< The first offer's time after `start`. Random if absent.
 };

@@ -81,7 +81,7 @@ TEST_F(PathModelTest, MeasuresShaperThatBecomesEmptyRepeatedly) {
 }
 
 TEST_F(PathModelTest, PublishedRateStaysBelowShaperWithDeepBucket) {
-  constexpr double kPublishedShare = 0.8;  // As in core/send/send_status.cpp.
+  constexpr double kPublishedShare = 0.8;  // As in RatePublisher.
   constexpr double kEncoderShare = 0.9;
   constexpr Duration kFrameInterval = 40ms;
   rate = 1.5e6 / 8;

@@ -5,5 +5,5 @@ target_link_libraries(transfer_test_support PUBLIC mpdgram_connection GTest::gmo
 mpdgram_add_test(transfer
   SOURCES admission_test.cpp age_bound_test.cpp delivery_report_test.cpp faulty_peer_test.cpp
           back_pressure_test.cpp loss_hint_test.cpp loss_timer_test.cpp message_test.cpp reassembler_test.cpp
-          outcome_test.cpp path_state_test.cpp receive_limit_test.cpp
+          outcome_test.cpp path_state_test.cpp rate_publisher_test.cpp receive_limit_test.cpp
   DEPENDS transfer_test_support rapidcheck)

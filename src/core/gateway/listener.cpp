@@ -418,6 +418,7 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
   setup.uses_previous_key = &request.key != &keys_.front();
   setup.peer_instance = payload.instance;
   setup.is_operator = identity.role != PeerRole::robot;
+  setup.config.transfer.is_relay_leg = setup.is_operator;
   send_response(
       input, half_open_.add_handshake(input.now, {header.connection_id, setup, payload.header_key,
                                                   response, validated_host}));

@@ -13,7 +13,8 @@ struct TransferConfig {
   Epoch epoch = 0;
   ConnectionId connection_id{};
   bool is_robot = false;
-  bool is_operator = false;  ///< This end is an operator, which has the role of the robot.
+  bool is_operator = false;   ///< This end is an operator, which has the role of the robot.
+  bool is_relay_leg = false;  ///< This end is a gateway, and its peer is an operator.
   TransportPolicy policy;
   /// Seeds timer jitter.
   std::uint64_t random_seed = 0;

@@ -6,9 +6,6 @@
 
 namespace mpdgram::send {
 
-[[nodiscard]] SendRate compute_send_rate(TimePoint now, const path::Paths& paths,
-                                         const Sender& sender);
-
 /// `path` is one of `paths`, and `is_sending` is Sender::is_active.
 [[nodiscard]] PathStatus get_path_status(TimePoint now, const path::Path& path,
                                          const path::Paths& paths, bool is_sending);

@@ -1,0 +1,66 @@
+// Four cameras of up to 3 Mbit/s that follow the published rate.
+
+#include "regression/simulation_report.h"
+
+namespace mpdgram::simulator {
+namespace {
+
+constexpr std::string_view kWidePaths = R"(
+  path = [{name = "a", delay_ms = 20, jitter_ms = 5, rate_mbps = 15},
+          {name = "b", delay_ms = 35, jitter_ms = 5, rate_mbps = 15}])";
+
+std::string make_cameras(std::string_view peer = "gateway") {
+  std::string text = "traffic = [";
+  for (int camera = 0; camera < 4; ++camera) {
+    text += fmt::format(
+        R"({{priority = "low", rate_pps = 300, burst = 10, size_bytes = 1250, follows_rate = true, peer = "{}"}},)",
+        peer);
+  }
+  return text + "]";
+}
+
+double get_megabits_per_second(const Report& report, double duration_s,
+                               const std::string& pointer = "") {
+  return report.get_number(pointer + "/delivered") * 1250 * 8e-6 / duration_s;
+}
+
+TEST(PublishedRateTest, CamerasReachFullRateWithinASecond) {
+  const Report report =
+      simulate_parts({"duration_s = 1.5\nwarmup_s = 1", kWidePaths, make_cameras()});
+  EXPECT_GT(get_megabits_per_second(report, 0.5), 0.9 * 12);
+  EXPECT_GT(report.get_on_time_ratio(), kPromisedRatio);
+}
+
+TEST(PublishedRateTest, CamerasUseSharedBottleneckWithoutMisses) {
+  const Report report = simulate_parts({R"(duration_s = 25
+    warmup_s = 5
+    bottleneck = [{name = "cell", rate_mbps = 7}]
+    path = [{name = "a", delay_ms = 20, jitter_ms = 5, rate_mbps = 15, via = ["cell"]},
+            {name = "b", delay_ms = 35, jitter_ms = 5, rate_mbps = 15, via = ["cell"]}])",
+                                        make_cameras()});
+  EXPECT_GT(get_megabits_per_second(report, 20), 5);
+  EXPECT_GT(report.get_on_time_ratio(), kPromisedRatio);
+}
+
+TEST(PublishedRateTest, TakeoverHasFullRateWithinASecond) {
+  const Report report = simulate_parts({R"(duration_s = 5
+    warmup_s = 4.5
+    operator = [{name = "driver", delay_ms = 10, rate_mbps = 100, start_s = 3.5}])",
+                                        kWidePaths, make_cameras("operator")});
+  EXPECT_GT(get_megabits_per_second(report, 0.5, "/takeovers/uplink"), 0.9 * 12);
+  EXPECT_GT(report.get_number("/takeovers/uplink/on_time_ratio"), kPromisedRatio);
+}
+
+TEST(PublishedRateTest, CamerasFollowNarrowOperatorLinkFromTheStart) {
+  for (const char* link : {"rate_mbps = 4", "rate_mbps = 4, jitter_ms = 10"}) {
+    const Report report = simulate_parts(
+        {"duration_s = 12\nwarmup_s = 3.5",
+         fmt::format(R"(operator = [{{name = "driver", delay_ms = 10, start_s = 3.5, {}}}])", link),
+         kWidePaths, make_cameras("operator")});
+    EXPECT_GT(get_megabits_per_second(report, 8.5, "/takeovers/uplink"), 2.5) << link;
+    EXPECT_GT(report.get_number("/takeovers/uplink/on_time_ratio"), kPromisedRatio) << link;
+  }
+}
+
+}  // namespace
+}  // namespace mpdgram::simulator
