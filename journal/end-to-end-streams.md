@@ -1,13 +1,12 @@
-# End-to-end streams in the relay: a trial
+# End-to-end streams in the relay
 
-**Result: the design works in the simulator, and is not merged.** Commands survive a planned move beside long messages without barriers.
-`src/takeover` shrinks from 6,701 to 5,700 lines. It is no faster in a crash, does not fix the video of a distant operator, and is
-slightly worse on legs with heavy jitter or little slack. The code is [patches/end-to-end-streams.patch](patches/end-to-end-streams.patch), a
-diff against **bd88c6d9**. With it every target compiles, but **no real daemon has run it**, and the robot daemon lacks a timer (step 1 below).
+**Result: merged, with observers.** It was first built as a trial, which the sections up to "What `reconcile` needs" describe, against bd88c6d9.
+[From the trial to the product](#from-the-trial-to-the-product) has what changed since, and [observers.md](observers.md) the subscriptions.
+Commands survive a planned move beside long messages without barriers. A crash is no faster.
 
 ## The problem
 
-The relay rebuilds order on each leg and in each epoch. The gateway sends all of a robot's channels in one order, so long messages need
+The relay rebuilt order on each leg and in each epoch. The gateway sends all of a robot's channels in one order, so long messages need
 placeholders and deferral. The robot accepts nothing from its old gateway after a datagram of the new one, so commands need barriers, and
 the new gateway must withhold its own messages. Five classes derive order or gaps, and observers would need all of that once per subscriber.
 
@@ -87,7 +86,7 @@ In the last two rows, about 5,400 to 5,900 short datagrams expire behind the mes
 | The same, median latency of a video datagram | 47.2 ms | 49.9 ms, presumably the wait for the frame's end |
 | The faster modem of 48 robots dies: longest gap of commands; of video; video missed of 103,680 | 142; 155; 1,143 | 142; 188; 1,280 |
 | Operators 55 ms away, stated clock errors, 8 Mbit/s of video: missed of 318,666 | 3,468 | 3,332 |
-| The same, with `slack < 45ms` in `Receiver::compute_wait_end` (not in the patch) | | 342 |
+| The same, with `slack < 45ms` in `Receiver::compute_wait_end` (not in the trial) | | 342 |
 | `FramesBesideMessagesCrossLegsThatLeaveLittleTime`, 4 seeds: lost of 9,140 | 14 | 28 |
 | Seed 74,001,732 (20 ms of jitter) with 6 robots, 4 seeds, 37 moves: commands missed; losses blamed on moves | 154; 0 | 134; 13 |
 
@@ -116,24 +115,50 @@ This is from reading, and from the simulator's check of outcomes against the gat
 - **Lost:** the (epoch, sequence) that an operator's application sees is no longer the robot's. To join a recording with the robot's log, both ends must log ranges of (stream, substream, index).
 - A gateway application's datagram can get a higher number at the robot than its outcome names, after commands of the old connection or a stream's gap have used numbers.
 
-## Remaining work, in order
+## From the trial to the product
 
-1. **Give the robot daemon a timer** for `LeaseServer::get_next_timeout`, as the operator has. Then run the process tests. Those that expect a planned `Reset` at the operator, or the robot's numbers there, must change.
-2. **Move the robot's header into the transport**, as an option of the datagram. The trial sends a `RobotDatagram` on channel 255, so the core no longer sees the channel. By reading, that breaks four things for
-   channels that the operator reads: `UplinkHold` does not order them across a move for the gateway's own applications (one scenario did not reproduce it); the departure gate never refuses them;
-   `ServiceMeter` and `ReadTracker` do not attribute them; and a `high` one counts as `is_takeover_control`. The robot also copies each payload once more. CPU time was not measured.
-3. **Exempt channels**, such as an emergency stop, can wait until 10 ms before their deadline in a move, and a held one's latency was not measured. Have the old gateway announce the end of its applications' datagrams separately from the end of its downlink.
-4. **Explain the regressions:** heavy jitter, little slack, the 12 misses, and video at a modem's death. For the last, try delivering a batch's datagrams at once outside moves.
-5. **Mixed lifetimes on an uplink channel** (71 of 73 moves). The robot cannot use its old connection after the move. Either it waits for the long batch's outcome before it moves, or it refuses the short ones meanwhile.
-   Dropping them at the receiver would stall the channel whenever the message was really lost.
-6. **Health.** A datagram that the robot's queue refuses after `send` has an index, so it is in a gap and also in a `DropReport`. `StreamCounts::unread` is never counted. With exempt channels, a lost command can
-   have two gaps, and a lost control message has one. A lease that expires drops waiting commands into gaps, but a new grant drops them without one.
-7. **Bounds.** `find_batch_end` and `get_next_timeout` are linear in the held datagrams. Progress lists at most 64 substreams, so the others get no tail gaps. A peer can create 65,536 substreams. Fuzz the receiver.
-8. **Remove what is now dead:** `may_have_previous_downlink`, `is_preparing_move`, `may_have_exempt_channels` if the daemon allows, and `reader_version`. Rename `raised_epoch`. Merge `CommandTracker`'s deadlines with `StreamSender`'s.
-9. **Observers.** The robot must number and send what any subscriber reads, also without a lease, so the stream should last for the process. A subscriber then needs its start indices from a status.
-10. Run 10,000 new seeds, `check-targets`, the sanitizers and clang-tidy; none was run. Rewrite `docs/internals/takeover.md`, the operators' guide, the known issues and the dissector; the patch changes none.
+All figures are in virtual time. "Before" is the trial's behaviour.
 
-**Tests that the patch changes, which need a second reader.** It deletes those of deleted mechanisms: `successor_queue_test`, `deferred_batch_test`, `RelayReceiverTest`, `DeferredMessageTest`, and the `RelayTest`s of barriers,
+| Change | Why | Result |
+| --- | --- | --- |
+| The robot's header is a flag of the transport, and the datagram stays on its channel | On channel 255, the core's holds, meters and priorities did not see the channel | With the receiver's new loss timer, the four seeds of the known issue with jitter passed. One fails again by chance: 16 losses in 30 seeds, against 10 |
+| A stream lasts for the robot's process, and a status gives each substream's next index | Observers join at any time | A subscriber's gaps start with its first status |
+| The robot keeps its connection's numbers, and the gateway pads | A model that recorded histories found that the trial shifted every number after a move, also without an operator, so `reconcile` denied a datagram that was read | Exact without a takeover. With one, shifted for about a round trip after a gap or a move |
+| The old gateway announces `Phase::relaying` | An exempt datagram waited for the old connection's `Reset`, or until 10 ms before its deadline | Under 150 ms at 50 ms RTT beside 74 kB messages, with a lifetime of 1 s |
+| All commands stay on the old link while a message is there | The old gateway filled the robot's link with the message, and the new one added the commands | Seed 1,008,320, 20 seeds: 16 lost per run before, 5.6 after, 5 with barriers. The sum over 206 random restarts does not change |
+| No move while a long batch of a mixed uplink channel crosses the operator's leg | Shorter datagrams could not wait for it | 18 messages lost in 61 moves before, 0 after |
+| The gateway does not collect a batch that has under 25 ms to spare | Store and forward added a frame's transmission time | Distant legs beside messages, 10 seeds: 52 lost before, 3 after. Seed 3,001,700: 361 and 42 |
+| One assembler, which may split a long batch | The receiver now holds a batch until its end | 110 fewer lines |
+| A responsive gateway and a sparse robot never cause an early switch to the standby | Two lost statuses looked like a failover | 15% uplink loss, 10 seeds: commands were lost in 8 before, and in 0 after |
+| `DepartureGate` waits for a message's last packet, and remembers slow sizes | It judged a queue by the link's rate, but a window kept the last two fragments for a round trip | Seeds 1,007,516 and 1,008,104 pass |
+
+The receiver still holds a batch until its end. Delivering its start at once would let a sparse datagram of the same priority interrupt it whenever the gateway has split it,
+and a whole frame is complete at the same time either way. Its work is bounded: a scan ends after 1,024 datagrams, all waits end at 16 MiB, and a stream has at most 65,280 substreams.
+
+### What failed
+
+- **A move that waits for the message's outcome** caused 18 unplanned resets in 4 seeds. Outcomes lag by a group commit, so the next message had started, and the drain ran out. The wait is now the message's size at the operator's rate.
+- **Gaps that use only free numbers**, as before streams, need no padding. But a gap then comes after the next command, and has no exact count.
+- **A threshold of two packets** for the end of a long queue left seed 1,007,516 failing: exactly those two waited.
+
+### What remains
+
+About 1 in 300 random rolling restarts still reports a loss or a needless refusal. It did before streams too: 7 of the 8 failures in the first 10,000 seeds were identical on main, and most have no operator.
+The traced ones are of a connection's first seconds, when it knows less than the old one did:
+
+| Seed | Cause | Attempt |
+| --- | --- | --- |
+| 1,002,960 | The legs leave about 15 ms, and two frames are late on the new connection | Forwarding without collecting: 95 lost in 10 seeds before, 75 after |
+| 3,001,976 | 114 ms RTT and 10 ms of jitter. The new connection refuses queued datagrams as `paths_too_slow` | None. Presumably its age bound has not yet seen the least reverse delay |
+| 1,006,656 | With 21 ms of jitter, the new connection refuses a small datagram behind a message | None. It passes since other changes shifted its draws |
+| 1,001,632 | The new gateway's first datagram took 20 ms longer than planned, and forced the switch 1 ms early | The release margin is 10 ms instead of 15. It passes |
+
+A late outcome and a slowly returning lease, two more rows of release 0.4.0, were fixed before this work: see
+[bugs/N-expired-batch-waits-behind-sparse-ones.md](bugs/N-expired-batch-waits-behind-sparse-ones.md) and [bugs/A18-first-datagram-after-outage-waits.md](bugs/A18-first-datagram-after-outage-waits.md).
+
+`src/takeover` has about 6,750 lines, against 6,489 in release 0.4.0 and a goal of no growth. Streams removed 1,000. Observers, parked requests, the daemon for many robots and link reports added more.
+
+**Tests that streams changed.** They delete those of deleted mechanisms: `successor_queue_test`, `deferred_batch_test`, `RelayReceiverTest`, `DeferredMessageTest`, and the `RelayTest`s of barriers,
 `RelayedGap`, withheld requests, placeholders and deferral. `stream_test.cpp` (12 tests) replaces their claims about order and gaps. **No unit test replaces the epoch cases of `RelayReceiverTest`**, which are now in
 `TakeoverClient::follow_robot`; a delayed datagram from before a robot's restart is now excluded by its `StreamId`. `ForwardsAllOrNothingOfInterruptedBatchWhenLinkFills`, `DropsLowestPriorityOnFullLinkAndTellsRobot` and
 `KeepsOnlyLatestBatchForFullOperatorLink` asserted the wait for `Writable`: the first is deleted, and the others now assert the drop. `DropsRestOfInterruptedBatchWithItsFirstPart` splits its batch with a gap.

@@ -28,10 +28,12 @@ std::vector<Peer> make_test_peers(std::uint64_t seed, history::ProcessRole role,
 
 std::vector<Peer> append_operators(std::vector<Peer> robots, const scenario::Scenario& scenario) {
   for (std::uint32_t index = 0; const scenario::Operator& entry : scenario.operators) {
+    const PeerRole driver_role =
+        entry.is_supervisor ? PeerRole::supervisor : PeerRole::operator_station;
     const PrivateKey key =
         derive_test_key(scenario.seed, history::ProcessRole::operator_station, index++);
-    robots.push_back({entry.name, derive_public_key(key),
-                      entry.is_supervisor ? PeerRole::supervisor : PeerRole::operator_station});
+    robots.push_back(
+        {entry.name, derive_public_key(key), entry.is_observer ? PeerRole::observer : driver_role});
   }
   return robots;
 }

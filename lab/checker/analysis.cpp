@@ -45,7 +45,8 @@ Result<RobotAnalysis> analyze_robots(const AnalysisInput& input, scenario::Robot
     std::vector<const history::RecordStream*> streams = input.streams.by_robot[robot];
     analysis.violations.merge_with(find_missing_writable_events(robot, streams, input.lifecycle));
     if (input.scenario.has_operator(robot)) {
-      const TakeoverHistory takeover = read_takeover_history(robot, std::exchange(streams, {}));
+      const TakeoverHistory takeover =
+          read_takeover_history(robot, std::exchange(streams, {}), input.scenario);
       analysis.violations.merge_with(find_takeover_violations(
           takeover, input.lifecycle, input.scenario, input.clock_error, input.is_simulated));
       analysis.takeovers.add_robot(takeover, input.lifecycle, input.scenario);

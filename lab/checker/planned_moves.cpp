@@ -126,9 +126,13 @@ MoveBounds compute_move_bounds(const scenario::Scenario& scenario) {
 
 /// Returns the misses that were offered in `span`, by flow and sender. The gateways are one sender,
 /// because a move passes between them.
-auto group_misses(const TakeoverHistory& history, TimeSpan span) {
+auto group_misses(const TakeoverHistory& history, const scenario::Scenario& scenario,
+                  TimeSpan span) {
   std::map<std::pair<std::uint32_t, history::ProcessId>, std::vector<PlannedMoveLoss>> misses;
   for (const auto& [sender, datagrams] : history.senders) {
+    if (is_observing(scenario, sender) && scenario.operators[sender.index].is_observer) {
+      continue;  // All of its commands are refused.
+    }
     const bool is_gateway = sender.role == history::ProcessRole::gateway;
     for (const TakeoverHistory::Datagram& datagram : datagrams) {
       if (span.contains(datagram.offer_time) && !datagram.is_received &&
@@ -164,7 +168,7 @@ void append_losses(const TakeoverHistory& history, const scenario::Scenario& sce
            !is_refusal_justified(scenario, miss.datagram->flow,
                                  miss.datagram->offer_time - move_time);
   };
-  for (const auto& [key, flow_misses] : group_misses(history, checked)) {
+  for (const auto& [key, flow_misses] : group_misses(history, scenario, checked)) {
     if (std::ranges::all_of(flow_misses, is_near_move)) {
       std::ranges::copy_if(flow_misses, std::back_inserter(losses), is_loss);
     }

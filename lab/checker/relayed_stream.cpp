@@ -133,6 +133,21 @@ class RelayedStreamChecker {
     connection.sequences.add_range(range.first_sequence, range.count);
   }
 
+  /// Returns from when the datagrams before `datagram` of `sender` are of the receiver's stream.
+  /// Each takeover has its own commands, and only an observer subscribes before its grant.
+  [[nodiscard]] history::TrueTime get_stream_start(
+      history::ProcessId sender, const TakeoverHistory::Datagram& datagram) const {
+    if (sender.role == history::ProcessRole::operator_station) {
+      const auto* const session = history_.find_session(sender, datagram.offer_time);
+      return session != nullptr ? session->start_time : history::TrueTime::min();
+    }
+    const auto* const session = history_.find_session(receiver_, time_);
+    if (session == nullptr || is_observing(scenario_, receiver_)) {
+      return history::TrueTime::min();
+    }
+    return session->holding_spans.empty() ? time_ : session->holding_spans.front().begin;
+  }
+
   void record_notice() {
     notice_time_ = time_;
     gap_deadline_ = history::kEndOfTime;
@@ -143,10 +158,11 @@ class RelayedStreamChecker {
     const auto& datagrams = history_.senders.at(id.sender);
     auto& next_index =
         next_indices_.try_emplace({id.sender, channel}, id.offer_index).first->second;
+    const history::TrueTime start_time = get_stream_start(id.sender, datagrams[id.offer_index]);
     for (auto index = next_index; index < id.offer_index; ++index) {
       const TakeoverHistory::Datagram& missed = datagrams[index];
       if (missed.outcome_count > 0 && missed.outcome != Outcome::refused &&
-          missed.offer_time > notice_time_ &&
+          missed.offer_time > std::max(notice_time_, start_time) &&
           scenario::get_channel(scenario_.traffic, missed.flow) == channel) {
         gap_deadline_ = std::min(gap_deadline_, time_ + kMaxRelayedGapDelay);
       }

@@ -90,13 +90,21 @@ class TakeoverReader {
           {time, is_held ? std::optional{record.operator_index} : std::nullopt});
       return;
     }
-    TakeoverHistory::Session& session = history_.sessions[process_];
+    const bool is_end = record.state >= history::LeaseState::released;
+    if (session_ == nullptr) {
+      session_ = &history_.sessions.emplace(process_, TakeoverHistory::Session{})->second;
+    } else if (session_->end_time != history::kEndOfTime && is_end) {
+      return;
+    } else if (session_->end_time != history::kEndOfTime) {
+      session_ = &history_.sessions.emplace(process_, TakeoverHistory::Session{time})->second;
+    }
+    TakeoverHistory::Session& session = *session_;
     if (is_held) {
       session.holding_spans.push_back({time});
     } else if (!session.holding_spans.empty()) {
       session.holding_spans.back().end = std::min(session.holding_spans.back().end, time);
     }
-    if (record.state >= history::LeaseState::released) {
+    if (is_end) {
       session.end_time = time;
       session.is_abandoned = record.state == history::LeaseState::abandoned;
     }
@@ -105,13 +113,15 @@ class TakeoverReader {
   TakeoverHistory& history_;
   history::ProcessId process_;
   history::OfferRecord latest_offer_;
+  TakeoverHistory::Session* session_ = nullptr;
   std::optional<history::ConnectionKey> open_connection_;
 };
 
 }  // namespace
 
 bool TakeoverHistory::Session::is_holder(history::TrueTime time) const {
-  return std::ranges::any_of(holding_spans, [time](TimeSpan span) { return span.contains(time); });
+  return std::ranges::any_of(
+      holding_spans, [time](TimeSpan span) { return span.contains(time) || span.end == time; });
 }
 
 const TakeoverHistory::Datagram* TakeoverHistory::find_datagram(
@@ -122,8 +132,23 @@ const TakeoverHistory::Datagram* TakeoverHistory::find_datagram(
              : nullptr;
 }
 
+const TakeoverHistory::Session* TakeoverHistory::find_session(history::ProcessId process,
+                                                              history::TrueTime time) const {
+  const Session* session = nullptr;
+  for (auto [entry, end] = sessions.equal_range(process); entry != end; ++entry) {
+    session = entry->second.start_time <= time ? &entry->second : session;
+  }
+  return session;
+}
+
+bool is_observing(const scenario::Scenario& scenario, history::ProcessId process) {
+  return process.role == history::ProcessRole::operator_station &&
+         scenario.operators[process.index].is_observing;
+}
+
 TakeoverHistory read_takeover_history(std::uint32_t robot,
-                                      std::span<const history::RecordStream* const> streams) {
+                                      std::span<const history::RecordStream* const> streams,
+                                      const scenario::Scenario& scenario) {
   TakeoverHistory history{robot, {streams.begin(), streams.end()}};
   for (const history::RecordStream* stream : streams) {
     TakeoverReader reader{history, stream->get_process()};
@@ -131,10 +156,15 @@ TakeoverHistory read_takeover_history(std::uint32_t robot,
   }
   std::ranges::stable_sort(history.deliveries, {}, &TakeoverHistory::Delivery::time);
   std::ranges::stable_sort(history.grants, {}, &TakeoverHistory::Grant::time);
-  for (const TakeoverHistory::Delivery& delivery : history.deliveries) {
+  for (TakeoverHistory::Delivery& delivery : history.deliveries) {
     const history::DatagramId& id = delivery.record.datagram;
-    if (delivery.record.is_intact && history.find_datagram(id) != nullptr) {
-      history.senders[id.sender][id.offer_index].is_received = true;
+    const bool may_be_copy = is_observing(scenario, delivery.receiver);
+    delivery.is_copy = may_be_copy && (scenario.operators[delivery.receiver.index].is_observer ||
+                                       id.sender.role == history::ProcessRole::operator_station);
+    if (delivery.record.is_intact && !delivery.is_copy && history.find_datagram(id) != nullptr) {
+      TakeoverHistory::Datagram& datagram = history.senders[id.sender][id.offer_index];
+      datagram.is_received = true;
+      datagram.is_consumed |= !may_be_copy;
     }
   }
   return history;

@@ -7,6 +7,7 @@
 
 #include "lab/checker/lifecycle.h"
 #include "lab/checker/sequence_set.h"
+#include "lab/scenario/scenario.h"
 
 namespace mpdgram::checker {
 
@@ -20,7 +21,9 @@ struct TakeoverHistory {
     Outcome outcome = Outcome::unknown;
     RefusalReason refusal_reason{};  ///< If `outcome` is refused.
     bool is_forwarded = false;       ///< See OutcomeReport.
-    bool is_received = false;
+    bool is_received = false;        ///< By a process that it may have been sent for.
+    /// By such a process that does not observe. An observer's receipt settles nothing.
+    bool is_consumed = false;
     bool starts_batch = true;
     bool ends_batch = true;
     bool is_accepted = true;  ///< False if the send call itself has refused it.
@@ -32,16 +35,19 @@ struct TakeoverHistory {
     history::TrueTime time{};
     history::ProcessId receiver;
     history::DeliveryRecord record;
+    /// The receiver has the role `observer`, or has read another operator's command.
+    bool is_copy = false;
   };
   /// A change of the lease's holder at the robot.
   struct Grant {
     history::TrueTime time{};
     std::optional<std::uint32_t> operator_index;
   };
-  /// What one operator process has believed.
+  /// What an operator process has believed during one takeover.
   struct Session {
     [[nodiscard]] bool is_holder(history::TrueTime time) const;
 
+    history::TrueTime start_time = history::TrueTime::min();
     std::vector<TimeSpan> holding_spans;
     history::TrueTime end_time = history::kEndOfTime;
     bool is_abandoned = false;  ///< It has ended without being asked to.
@@ -50,12 +56,16 @@ struct TakeoverHistory {
   /// Returns null if nobody has offered the datagram.
   [[nodiscard]] const Datagram* find_datagram(const history::DatagramId& id) const;
 
+  /// Returns the latest takeover of `process` that has started by `time`, or null.
+  [[nodiscard]] const Session* find_session(history::ProcessId process,
+                                            history::TrueTime time) const;
+
   std::uint32_t robot = 0;
   std::vector<const history::RecordStream*> streams;
   std::map<history::ProcessId, std::vector<Datagram>> senders;  ///< By offer index.
   std::vector<Delivery> deliveries;                             ///< In order of time.
   std::vector<Grant> grants;                                    ///< In order of time.
-  std::map<history::ProcessId, Session> sessions;
+  std::multimap<history::ProcessId, Session> sessions;  ///< Of each process in order of time.
   std::map<history::TrueTime, history::ProcessId> gateway_connections;
   /// When the robot connected to a gateway while its connection to another was still open.
   std::vector<history::TrueTime> planned_move_times;
@@ -65,7 +75,11 @@ struct TakeoverHistory {
   std::map<std::tuple<history::ProcessRole, Epoch, RangeKind>, SequenceSet> logs;
 };
 
+/// Returns true if `process` is an operator that observes its robots.
+[[nodiscard]] bool is_observing(const scenario::Scenario& scenario, history::ProcessId process);
+
 [[nodiscard]] TakeoverHistory read_takeover_history(
-    std::uint32_t robot, std::span<const history::RecordStream* const> streams);
+    std::uint32_t robot, std::span<const history::RecordStream* const> streams,
+    const scenario::Scenario& scenario);
 
 }  // namespace mpdgram::checker

@@ -1,6 +1,7 @@
 #include "lab/checker/takeover_metrics.h"
 
 #include <algorithm>
+#include <set>
 
 #include <nlohmann/json.hpp>
 
@@ -26,12 +27,48 @@ void TakeoverMetrics::Counts::add_datagrams(std::span<const TakeoverHistory::Dat
   }
 }
 
+void TakeoverMetrics::add_observer(const TakeoverHistory& history, const Lifecycle& lifecycle,
+                                   const scenario::Scenario& scenario, history::ProcessId observer,
+                                   RobotMetrics& metrics) {
+  if (!scenario.operators[observer.index].is_observer) {
+    return;
+  }
+  std::set<const TakeoverHistory::Datagram*> observed;
+  TimeSpan span{history::kEndOfTime, lifecycle.get_lifetime(observer).get_end_time()};
+  for (const TakeoverHistory::Delivery& delivery : history.deliveries) {
+    if (delivery.receiver == observer) {
+      observed.insert(history.find_datagram(delivery.record.datagram));
+      span.begin = std::min(span.begin, delivery.time);
+    }
+  }
+  span.begin = std::max(span.begin, *lifecycle.get_traffic_start() + scenario.warmup);
+  const history::TrueTime end_time = *lifecycle.get_traffic_start() + scenario.duration;
+  const bool has_started =
+      scenario.operators[observer.index].start.value_or(Duration{}) + std::chrono::seconds{3} <
+      scenario.duration;
+  const bool lasts_to_end = has_started && span.end >= end_time + std::chrono::seconds{1};
+  for (const auto& [sender, datagrams] : history.senders) {
+    std::vector<TakeoverHistory::Datagram> expected;
+    for (const TakeoverHistory::Datagram& datagram : datagrams) {
+      if (datagram.is_accepted) {
+        expected.emplace_back(datagram).is_received = observed.contains(&datagram);
+      }
+    }
+    metrics.observed.add_datagrams(expected, span, scenario);
+    if (lasts_to_end) {
+      metrics.last_second.add_datagrams(expected, {end_time - std::chrono::seconds{1}, end_time},
+                                        scenario);
+    }
+  }
+}
+
 void TakeoverMetrics::add_robot(const TakeoverHistory& history, const Lifecycle& lifecycle,
                                 const scenario::Scenario& scenario) {
   const history::TrueTime start_time = *lifecycle.get_traffic_start() + scenario.warmup;
   const history::TrueTime end_time = *lifecycle.get_traffic_start() + scenario.duration;
   RobotMetrics& metrics = robots_.emplace_back();
   for (const auto& [process, session] : history.sessions) {
+    add_observer(history, lifecycle, scenario, process, metrics);
     if (session.holding_spans.empty()) {
       continue;
     }
@@ -74,9 +111,14 @@ void TakeoverMetrics::measure_deliveries(const TakeoverHistory& history,
                                          history::TrueTime start_time, RobotMetrics& metrics) {
   std::optional<history::TrueTime> command_time;
   std::optional<history::TrueTime> uplink_time;
-  for (const auto& [time, receiver, record] : history.deliveries) {
+  for (const auto& [time, receiver, record, is_copy] : history.deliveries) {
     const bool is_uplink = receiver.role == history::ProcessRole::operator_station;
-    if (time < start_time ||
+    const auto* const datagram = history.find_datagram(record.datagram);
+    if (time >= start_time && datagram != nullptr &&
+        record.datagram.sender.role == history::ProcessRole::gateway) {
+      downlink_latencies_.add_sample(time - datagram->offer_time);
+    }
+    if (time < start_time || is_copy ||
         (!is_uplink && record.datagram.sender.role != history::ProcessRole::operator_station)) {
       continue;
     }
@@ -84,7 +126,7 @@ void TakeoverMetrics::measure_deliveries(const TakeoverHistory& history,
     if (const auto previous_time = std::exchange(is_uplink ? uplink_time : command_time, time)) {
       longest_gap = std::max(longest_gap.value_or(Duration{}), time - *previous_time);
     }
-    if (const auto* const datagram = history.find_datagram(record.datagram)) {
+    if (datagram != nullptr) {
       (is_uplink ? uplink_latencies_ : command_latencies_).add_sample(time - datagram->offer_time);
     }
   }
@@ -107,6 +149,7 @@ void TakeoverMetrics::merge_with(const TakeoverMetrics& other) {
   robots_.insert(robots_.end(), other.robots_.begin(), other.robots_.end());
   command_latencies_.merge_with(other.command_latencies_);
   uplink_latencies_.merge_with(other.uplink_latencies_);
+  downlink_latencies_.merge_with(other.downlink_latencies_);
 }
 
 nlohmann::ordered_json TakeoverMetrics::describe_counts(Counts RobotMetrics::*member) const {
@@ -162,11 +205,13 @@ nlohmann::ordered_json TakeoverMetrics::describe() const {
                                 {"would_block", blocked_count},
                                 {"commands", describe_counts(&RobotMetrics::commands)},
                                 {"uplink", describe_counts(&RobotMetrics::uplink)},
+                                {"observed", describe_counts(&RobotMetrics::observed)},
                                 {"last_second", describe_counts(&RobotMetrics::last_second)}};
   result["commands"]["longest_gap_ms"] = describe_gaps(&RobotMetrics::longest_command_gap);
   result["uplink"]["longest_gap_ms"] = describe_gaps(&RobotMetrics::longest_uplink_gap);
   result["commands"]["latency_ms"] = describe_latency(command_latencies_);
   result["uplink"]["latency_ms"] = describe_latency(uplink_latencies_);
+  result["downlink_latency_ms"] = describe_latency(downlink_latencies_);
   return result;
 }
 

@@ -36,7 +36,8 @@ class TakeoverMetrics {
   struct RobotMetrics {
     Counts commands;
     Counts uplink;
-    Counts last_second;  ///< Both directions, of takeovers that last until the end of the traffic.
+    Counts observed;     ///< Once for each process with the role `observer`.
+    Counts last_second;  ///< Of the takeovers and observers that last until the end of the traffic.
     std::optional<Duration> longest_command_gap;
     std::optional<Duration> longest_uplink_gap;
     std::size_t grant_count = 0;
@@ -46,6 +47,11 @@ class TakeoverMetrics {
     std::size_t unplanned_reset_count = 0;
   };
 
+  /// Counts what `observer` should have read: all accepted datagrams since its first delivery.
+  /// Does nothing for another role.
+  static void add_observer(const TakeoverHistory& history, const Lifecycle& lifecycle,
+                           const scenario::Scenario& scenario, history::ProcessId observer,
+                           RobotMetrics& metrics);
   /// Measures the latencies and gaps. `metrics` must already have its counts.
   void measure_deliveries(const TakeoverHistory& history, history::TrueTime start_time,
                           RobotMetrics& metrics);
@@ -54,6 +60,7 @@ class TakeoverMetrics {
   std::vector<RobotMetrics> robots_;
   LatencyHistogram command_latencies_;
   LatencyHistogram uplink_latencies_;
+  LatencyHistogram downlink_latencies_;  ///< Of the gateways' applications.
 };
 
 }  // namespace mpdgram::checker

@@ -71,7 +71,7 @@ class TakeoverChecker {
   }
 
   void check_delivery(const TakeoverHistory::Delivery& delivery) {
-    const auto& [time, receiver, record] = delivery;
+    const auto& [time, receiver, record, is_copy] = delivery;
     const history::DatagramId& id = record.datagram;
     const TakeoverHistory::Datagram* const datagram = history_.find_datagram(id);
     const std::string receiver_name = describe_process(receiver);
@@ -87,7 +87,9 @@ class TakeoverChecker {
     }
     const ChannelId channel = scenario::get_channel(scenario_.traffic, datagram->flow);
     std::uint32_t& next_index = next_offer_indices_[{receiver, id.sender, channel}];
-    if (!received_.emplace(receiver.role, datagram).second) {
+    const ProcessId reader =
+        is_observing(scenario_, receiver) ? receiver : ProcessId{receiver.role, UINT32_MAX};
+    if (!received_.emplace(reader, datagram).second) {
       report(Violation::duplicate, time, "{} received {} twice", receiver_name, flow_name);
     } else if (id.offer_index < next_index) {
       report(Violation::out_of_order, time, "{} received {} after a later datagram of its channel",
@@ -97,7 +99,11 @@ class TakeoverChecker {
     if (receiver.role == ProcessRole::robot && !is_exempt(channel)) {
       check_exclusion(time, id.sender);
     }
-    if (id.sender.role == ProcessRole::operator_station) {
+    if (is_copy && datagram->outcome == Outcome::refused) {
+      report(Violation::outcome_contradiction, time, "{} observed {}, which was refused",
+             receiver_name, flow_name);
+    }
+    if (receiver.role == ProcessRole::robot && id.sender.role == ProcessRole::operator_station) {
       check_finality(time, id.sender, *datagram);
     }
   }
@@ -121,11 +127,12 @@ class TakeoverChecker {
   }
 
   /// Returns when the robot last granted its lease to `process` before that learned of it.
-  [[nodiscard]] TrueTime find_first_grant_time(ProcessId process) const {
+  [[nodiscard]] TrueTime find_first_grant_time(ProcessId process,
+                                               const TakeoverHistory::Session& session) const {
     TrueTime time{};
     for (const TakeoverHistory::Grant& grant : history_.grants) {
       if (grant.operator_index == process.index &&
-          grant.time <= history_.sessions.at(process).holding_spans.front().begin) {
+          grant.time <= session.holding_spans.front().begin) {
         time = grant.time;
       }
     }
@@ -148,21 +155,25 @@ class TakeoverChecker {
         return scenario_.operators[index].is_supervisor;
       };
       if (is_supervisor(process.index) ||
-          !has_grant({find_first_grant_time(process), time + Duration{1}}, is_supervisor)) {
+          !has_grant({find_first_grant_time(process, session), time + Duration{1}},
+                     is_supervisor)) {
         report(Violation::second_driver, time, "it obeyed {} while {} held the lease",
                describe_process(driver), describe_process(process));
       }
     }
   }
 
-  /// An operator that has driven never drives again after another one has had the lease.
+  /// A command needs a grant, and a takeover never continues after another operator's.
   void check_finality(TrueTime time, ProcessId driver, const TakeoverHistory::Datagram& command) {
-    const auto session = history_.sessions.find(driver);
-    if (scenario_.operators[driver.index].is_supervisor &&
-        (session == history_.sessions.end() || !session->second.is_holder(command.offer_time))) {
-      return;  // A supervisor's first commands precede the answer to its request.
+    const auto* const session = history_.find_session(driver, command.offer_time);
+    if (session == nullptr || !session->is_holder(command.offer_time)) {
+      if (scenario_.operators[driver.index].is_supervisor) {
+        return;  // A supervisor's first commands precede the answer to its request.
+      }
+      report(Violation::second_driver, time, "it obeyed {}, which did not hold the lease",
+             describe_process(driver));
     }
-    const TrueTime start_time = driving_start_times_.try_emplace(driver, time).first->second;
+    const TrueTime start_time = driving_start_times_.try_emplace(session, time).first->second;
     if (has_grant({start_time + Duration{1}, time},
                   [&](std::uint32_t index) { return index != driver.index; })) {
       report(Violation::preemption_undone, time,
@@ -174,7 +185,7 @@ class TakeoverChecker {
   /// A takeover ends by itself only if another operator has had the lease.
   void check_end(ProcessId process, const TakeoverHistory::Session& session) {
     if (session.is_abandoned && !session.holding_spans.empty() &&
-        !has_grant({find_first_grant_time(process), session.end_time},
+        !has_grant({find_first_grant_time(process, session), session.end_time},
                    [&](std::uint32_t index) { return index != process.index; })) {
       report(Violation::abandoned_takeover, session.end_time,
              "{} gave up the lease, which no other operator had taken", describe_process(process));
@@ -209,7 +220,8 @@ class TakeoverChecker {
     };
     const bool is_delivered = is_logged(RangeKind::delivered);
     const bool is_forwarded = is_logged(RangeKind::forwarded);
-    if ((datagram.is_received ? is_logged(RangeKind::gap) : is_delivered || is_forwarded) ||
+    if ((datagram.is_received ? datagram.is_consumed && is_logged(RangeKind::gap)
+                              : is_delivered || is_forwarded) ||
         (datagram.is_forwarded && !is_forwarded) ||
         (datagram.outcome == Outcome::delivered && !is_delivered)) {
       report(Violation::outcome_contradiction, datagram.offer_time,
@@ -224,10 +236,11 @@ class TakeoverChecker {
   const scenario::Scenario& scenario_;
   Duration clock_error_;
   Violations violations_;
-  std::set<std::pair<ProcessRole, const TakeoverHistory::Datagram*>> received_;
+  /// All processes of a role are one reader, except those that observe.
+  std::set<std::pair<ProcessId, const TakeoverHistory::Datagram*>> received_;
   /// By receiver, sender and channel.
   std::map<std::tuple<ProcessId, ProcessId, ChannelId>, std::uint32_t> next_offer_indices_;
-  std::map<ProcessId, TrueTime> driving_start_times_;
+  std::map<const TakeoverHistory::Session*, TrueTime> driving_start_times_;
 };
 
 }  // namespace

@@ -31,7 +31,7 @@ std::vector<ProcessId> add_operators(const RunPlan& plan, std::span<const Proces
   const scenario::Scenario& scenario = plan.scenario;
   for (std::uint32_t index = 0; index < scenario.operators.size(); ++index) {
     const auto robot =
-        (scenario.operators[index].robot + plan.robot_block_size) % scenario.robot_count;
+        (scenario.operators[index].robots.begin + plan.robot_block_size) % scenario.robot_count;
     if (std::ranges::binary_search(robots, robot, {}, &ProcessId::index)) {
       processes.push_back({ProcessRole::operator_station, index});
     }

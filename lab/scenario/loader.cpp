@@ -200,7 +200,7 @@ Zone read_zone(TableReader& table, const Scenario& scenario) {
   return zone;
 }
 
-/// Adds one operator for each robot of the table, and returns the path that they have.
+/// Adds one operator for each robot of the table, or one for all, and returns their path.
 PathSpec read_operators(TableReader& table, LoadContext& context, Scenario& scenario) {
   PathSpec path{.name = read_name(table, scenario.paths)};
   const RobotRange robots = context.read_robots(table);
@@ -213,8 +213,20 @@ PathSpec read_operators(TableReader& table, LoadContext& context, Scenario& scen
                  .path = scenario.paths.size()};
   entry.acquire_timeout =
       table.read_duration("timeout_s", kTimeLimitsSeconds).value_or(entry.acquire_timeout);
+  entry.is_observer = table.read_boolean("observer").value_or(false);
+  entry.is_observing = table.read_boolean("observe").value_or(false) || entry.is_observer;
+  const auto switch_interval = table.read_duration("switch_s", {0.01, kTimeLimitsSeconds.max});
+  entry.switch_interval = switch_interval.value_or(entry.switch_interval);
+  entry.switch_end =
+      table.read_duration("switch_until_s", kTimeLimitsSeconds).value_or(entry.switch_end);
+  if (entry.is_observer && (entry.is_supervisor || switch_interval)) {
+    table.reject_key("observer",
+                     "an observer never drives, so it has no `supervisor` or `switch_s`");
+  }
+  const std::uint32_t step = entry.is_observer || switch_interval ? robots.size() : 1;
   path.robots.begin = scenario.get_client_count();
-  for (entry.robot = robots.begin; entry.robot < robots.end; ++entry.robot) {
+  for (std::uint32_t robot = robots.begin; robot < robots.end; robot += step) {
+    entry.robots = {robot, robot + step};
     entry.name = fmt::format("operator-{}", scenario.operators.size());
     entry.clients = {scenario.get_client_count(),
                      scenario.get_client_count() + scenario.gateway_count};

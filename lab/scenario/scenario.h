@@ -131,13 +131,17 @@ struct Zone {
   std::uint32_t weight = 1;  ///< Of each gateway, in the gateway list.
 };
 
-/// The operator of one robot. In the network it is one client for each gateway, like a robot with
+/// An operator or an observer. In the network it is one client for each gateway, like a robot with
 /// a single path, so that each gateway can be at another distance.
 struct Operator {
   std::string name;
-  std::uint32_t robot = 0;
+  RobotRange robots{0, 1};  ///< It drives them in turn.
   bool is_supervisor = false;
-  std::optional<Duration> start;  ///< Nothing: before the traffic.
+  bool is_observer = false;   ///< Its role. It never drives.
+  bool is_observing = false;  ///< It reads all of its robots, and their drivers' commands.
+  Duration switch_interval = Duration::max();
+  Duration switch_end = Duration::max();  ///< It then keeps its robot.
+  std::optional<Duration> start;          ///< Nothing: before the traffic.
   Duration acquire_timeout = std::chrono::seconds{5};
   std::size_t path = 0;  ///< Index into Scenario::paths.
   RobotRange clients;    ///< By gateway. They are numbered after the robots.
@@ -229,7 +233,8 @@ struct Scenario {
     return operators.empty() ? robot_count : operators.back().clients.end;
   }
   [[nodiscard]] bool has_operator(std::uint32_t robot) const {
-    return std::ranges::count(operators, robot, &Operator::robot) > 0;
+    return std::ranges::any_of(
+        operators, [robot](const Operator& entry) { return entry.robots.contains(robot); });
   }
   /// Returns null if `gateway` is in no zone.
   [[nodiscard]] const Zone* find_zone(std::uint32_t gateway) const {

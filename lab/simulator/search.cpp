@@ -11,6 +11,7 @@
 #include "lab/scenario/loader.h"
 #include "lab/simulator/capacity_scenario.h"
 #include "lab/simulator/simulator.h"
+#include "lab/simulator/takeover_scenario.h"
 #include "lab/simulator/zone_scenario.h"
 #include "runtime/io/parallel.h"
 
@@ -163,6 +164,9 @@ std::string check_on_time_ratio(std::string_view phase_name, const DeliveryCount
 }
 
 GeneratedScenario generate_search_scenario(const SearchOptions& options, std::uint64_t seed) {
+  if (options.has_observers) {
+    return generate_observer_scenario(seed);
+  }
   return options.has_zones ? generate_zone_scenario(seed)
                            : generate_scenario(seed, options.has_operators);
 }

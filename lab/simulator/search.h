@@ -39,7 +39,8 @@ struct SearchOptions {
   std::uint64_t scenario_count = 1000;
   std::size_t thread_count = 0;  ///< 0: one per processor.
   bool has_operators = false;
-  bool has_zones = false;  ///< Replaces `has_operators`.
+  bool has_zones = false;      ///< Replaces `has_operators`.
+  bool has_observers = false;  ///< Likewise.
 };
 
 [[nodiscard]] GeneratedScenario generate_search_scenario(const SearchOptions& options,

@@ -108,11 +108,14 @@ class QuietFleetWriter : ScenarioWriter {
  public:
   using ScenarioWriter::ScenarioWriter;
 
-  GeneratedScenario write_scenario() {
+  GeneratedScenario write_scenario(std::uint32_t robot_count = 1) {
     const std::uint32_t fault_end_s = draw_count(6, 16);
     const std::uint32_t gateway_count = draw_count(1, 3);
     write_preamble({});
     write_number("duration_s", fault_end_s + kRecoverySeconds);
+    if (robot_count > 1) {
+      write_number("robots", robot_count);
+    }
     write_number("gateways", gateway_count);
     write_number("gateway_workers", draw_count(1, 3));
     begin_table("path");
@@ -284,7 +287,96 @@ class RollingRestartWriter : ScenarioWriter {
   double min_rate_mbps_ = emulation::kUnlimitedRate;
 };
 
+/// Writes the tables that add observers, and operators that switch, to the first robots of `base`.
+class ObserverWriter : ScenarioWriter {
+ public:
+  ObserverWriter(std::uint64_t seed, const GeneratedScenario& base, std::uint32_t robot_count)
+      : ScenarioWriter(seed ^ kSalt), base_(base), robot_count_(robot_count) {}
+
+  std::string write_tables() {
+    for (std::uint32_t count = draw_count(1, 2); count > 0; --count) {
+      begin_station();
+      write_line("observer = true");
+    }
+    if (robot_count_ > 1) {
+      write_switching();
+    }
+    for (std::uint32_t count = draw_count(0, base_.fault_end_s / 2); count > 0; --count) {
+      write_event();
+    }
+    return get_text();
+  }
+
+ private:
+  static constexpr std::uint64_t kSalt = 0x6f62'7365'7276'6572;
+
+  double draw_time() { return draw_count(0, base_.fault_end_s * 1000) / 1000.0; }
+
+  void begin_station() {
+    begin_table("operator");
+    write_string("name", fmt::format("station-{}", station_count_++));
+    write_line(fmt::format("robots = [0, {}]", robot_count_));
+    write_interval("delay_ms", 1, base_.is_recovery_expected ? 25 : 60);
+    if (draw_chance(0.3)) {
+      write_number("start_s", draw_time());
+    }
+    if (!base_.is_recovery_expected && draw_chance(0.5)) {
+      write_number("rate_mbps", draw_magnitude(0.1, 10));
+    }
+  }
+
+  void write_switching() {
+    for (std::uint32_t count = draw_count(1, 3); count > 0; --count) {
+      begin_station();
+      write_number("switch_s", draw_magnitude(0.02, 3));
+      write_number("switch_until_s", base_.fault_end_s);
+      write_line(draw_element({"observe = true", "observe = false"}));
+      write_line(draw_chance(0.3) ? "supervisor = true" : "supervisor = false");
+    }
+    for (const std::string_view direction : {"down", "up", "down", "up"}) {
+      begin_table("traffic");
+      write_string("direction", direction);
+      write_string("peer", "operator");
+      write_string("priority", draw_element({"high", "normal", "low"}));
+      write_number("rate_pps", draw_magnitude(10, 100));
+      write_number("lifetime_ms", draw_magnitude(300, 2000));
+      write_interval("size_bytes", 16, draw_element({100, 1200, 4000}));
+      write_interval("burst", 1, 3);
+    }
+  }
+
+  void write_event() {
+    begin_table("event");
+    const double at_s = 0.99 * draw_time();
+    write_number("at_s", at_s);
+    write_number("until_s", std::min<double>(at_s + draw_magnitude(0.05, 5), base_.fault_end_s));
+    if (robot_count_ > 1 && draw_chance(0.3)) {
+      write_line("robots = [0, 1]");
+    } else {
+      write_string("operator", fmt::format("station-{}", draw_count(0, station_count_ - 1)));
+      if (draw_chance(0.4)) {
+        write_string("state", "blackhole");
+        return;
+      }
+    }
+    write_string("action", draw_element({"kill", "drain", "pause"}));
+  }
+
+  const GeneratedScenario& base_;
+  std::uint32_t robot_count_;
+  std::uint32_t station_count_ = 0;
+};
+
 }  // namespace
+
+GeneratedScenario generate_observer_scenario(std::uint64_t seed) {
+  const std::uint32_t robot_count = seed % 2 == 0 ? 1 : 3;
+  GeneratedScenario scenario = robot_count == 1
+                                   ? generate_takeover_scenario(seed / 2)
+                                   : QuietFleetWriter{seed}.write_scenario(robot_count);
+  scenario.text += ObserverWriter{seed, scenario, robot_count}.write_tables();
+  return scenario;
+}
 
 GeneratedScenario generate_takeover_scenario(std::uint64_t seed) {
   const std::uint64_t kind = seed % 4;

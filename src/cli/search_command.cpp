@@ -79,6 +79,10 @@ void add_search_command(CLI::App& app, int& exit_status) {
   command
       ->add_flag("--zones", options.has_zones, "Search scenarios in which zones and regions fail")
       ->excludes("--operators");
+  command
+      ->add_flag("--observers", options.has_observers,
+                 "Search scenarios with observers, and with operators that switch between robots")
+      ->excludes("--operators", "--zones");
   command->add_flag("--print", arguments->is_print_only, "Only print the scenario of --seed");
   command->footer(
       "Each failure is listed on standard error. The failing scenario with the lowest seed goes "

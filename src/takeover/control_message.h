@@ -58,6 +58,10 @@ inline constexpr std::uint16_t kSubchannelCount = 256;
   return 1 + channel + kControlChannel * (subchannel % kSubchannelCount);
 }
 
+[[nodiscard]] constexpr ChannelId get_substream_channel(SubstreamId substream) {
+  return (substream - 1) % kControlChannel;
+}
+
 /// Bounds the sum of the indices of all substreams to 62 bits.
 inline constexpr std::uint64_t kMaxStreamIndex = std::uint64_t{1} << 46U;
 
@@ -92,7 +96,6 @@ struct SubstreamProgress {
   std::uint32_t unexpired_count = 0;  ///< Of the datagrams from that index.
   wire::UnknownFields unknown_fields;
 
-  [[nodiscard]] ChannelId get_channel() const { return (substream - 1) % kControlChannel; }
   [[nodiscard]] bool is_valid() const { return substream > 0 && expired_end <= kMaxStreamIndex; }
   using Fields = wire::FieldList<wire::Field<1, &SubstreamProgress::substream>,
                                  wire::Field<2, &SubstreamProgress::expired_end>,
@@ -146,7 +149,7 @@ constexpr wire::EnumRange<LeaseAction> get_enum_range(LeaseAction /*value*/) {
 struct OperatorState {
   /// The deadlines of this many of the session's first commands have passed.
   std::uint64_t expired_command_count = 0;
-  /// The oldest connection of the robot whose end the operator has not learned, or 0.
+  /// The connection of the robot whose end the operator has not learned, or 0.
   Epoch robot_epoch = 0;
   /// An observer increments it for a new reader, and whenever a reader needs a keyframe.
   std::uint32_t reader_version = 0;
@@ -217,7 +220,7 @@ struct LeaseStatus {
   /// The connection from which only planned moves have led to the current one.
   Epoch first_epoch = 0;
   std::uint32_t term = 0;  ///< How many times the instance has granted the lease.
-  SessionId session{};     ///< 0 after a release, and for every other session.
+  SessionId session{};     ///< 0 after a release, and for every other operator.
   Milliseconds remaining_time{};
   bool is_supervisor = false;
   /// How many commands have not arrived of those that the holder has sent during the lease.
@@ -332,8 +335,8 @@ constexpr wire::EnumRange<RequestProgress> get_enum_range(RequestProgress /*valu
   return {.last = RequestProgress::forwarded};
 }
 
-/// A gateway's answer to a LeaseRequest. The
-/// robot's status is the only answer to the holder, and to an observer's repeated request.
+/// A gateway's answer to a LeaseRequest. The robot's status is the only answer to the holder, and
+/// to an observer's repeated request.
 struct GatewayAnswer {
   RequestProgress progress = RequestProgress::forwarded;
   bool is_supervisor = false;  ///< The role of the request's sender.

@@ -124,6 +124,25 @@ def test_driven_robot_learns_of_reader_beside_clients_of_all_channels(fleet: Fle
                            "the new reader is announced")
 
 
+def test_planned_move_is_no_reset_for_holder_and_waiting_operator(fleet, clients, real_time):
+    takeover = Takeover(fleet, 2)
+    operators = []
+    for name in ("alice", "bob"):
+        operators.append(clients.attach_client(takeover.start_operator(name)))
+        clients.wait_until(lambda: operators[-1].get_events(mpdgram.LeaseChange), "a lease")
+    robot = clients.attach_client(takeover.link.robot)
+
+    takeover.link.gateway.stop(signal.SIGTERM)
+
+    clients.wait_until(lambda: robot.get_events(mpdgram.Reset), "the end of the move")
+    for operator in operators:
+        # One report may be of the old connection.
+        report_count = len(operator.get_events(mpdgram.LinkQuality)) + 2
+        clients.wait_until(lambda: len(operator.get_events(mpdgram.LinkQuality)) >= report_count,
+                           "statuses through the new gateway")
+        real_time.check_condition(not operator.get_events(mpdgram.Reset), "a move causes no Reset")
+
+
 @pytest.mark.parametrize("signal_number, is_stopped", [(signal.SIGTERM, False),
                                                        (signal.SIGKILL, True)])
 def test_documented_handler_stops_motors_only_for_failure(fleet, clients, signal_number,

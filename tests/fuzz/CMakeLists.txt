@@ -2,6 +2,7 @@
 mpdgram_add_fuzzer(log_reader SOURCES log_reader_fuzzer.cpp DEPENDS mpdgram_log)
 mpdgram_add_fuzzer(takeover_message SOURCES takeover_message_fuzzer.cpp
   DEPENDS mpdgram_takeover_lease mpdgram_takeover_operator mpdgram_takeover_relay)
+mpdgram_add_fuzzer(stream_receiver SOURCES stream_receiver_fuzzer.cpp DEPENDS mpdgram_takeover_stream)
 mpdgram_add_fuzzer(field_codec SOURCES field_codec_fuzzer.cpp DEPENDS mpdgram_handshake mpdgram_takeover)
 mpdgram_add_fuzzer(membership SOURCES membership_fuzzer.cpp DEPENDS mpdgram_membership)
 mpdgram_add_fuzzer(packet_parser SOURCES packet_parser_fuzzer.cpp DEPENDS mpdgram_connection mpdgram_handshake)

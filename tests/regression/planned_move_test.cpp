@@ -571,9 +571,7 @@ path = [{name = "a", delay_ms = 15, up = {loss_percent = 15}},
 operator = [{name = "driver", robots = [0, 10], delay_ms = 5}]
 traffic = [{direction = "down", peer = "operator", priority = "high", rate_pps = 50, size_bytes = 100},
            {peer = "operator", rate_pps = 5, size_bytes = 300}])");
-  const double on_time_ratio = report.get_number("/takeovers/commands/on_time_ratio");
-  expect_known_issue("Heavy uplink loss interrupts commands", on_time_ratio == 1,
-                     fmt::format("the on-time ratio of commands is {}", on_time_ratio));
+  EXPECT_EQ(report.get_number("/takeovers/commands/on_time_ratio"), 1);
 }
 
 // It needs no move, but a move to a more distant gateway can start it.
@@ -590,8 +588,8 @@ traffic = [{peer = "operator", rate_pps = 80, burst = 2, size_bytes = 800},
                      fmt::format("{} datagrams were lost", lost_count));
 }
 
-TEST(OpenRelayIssueTest, MoveKeepsMessageBesideShortDatagramsOfItsChannel) {
-  const auto scenario = scenario::parse_scenario(R"(duration_s = 9
+TEST(PlannedMoveTest, KeepsUplinkMessageBesideShortDatagramsOfItsChannel) {
+  const Report report = simulate_text(R"(duration_s = 9
 warmup_s = 3
 robots = 10
 gateways = 2
@@ -600,13 +598,35 @@ operator = [{name = "driver", robots = [0, 10], delay_ms = 15, rate_mbps = 4}]
 traffic = [{direction = "down", peer = "operator", priority = "high", rate_pps = 50, size_bytes = 100},
            {peer = "operator", channel = 9, rate_pps = 2, size_bytes = 100000, lifetime_ms = 1500},
            {peer = "operator", channel = 9, rate_pps = 20, size_bytes = 100}]
-event = [{at_s = 3, until_s = 5.9, gateway = 0, action = "drain"}, {at_s = 6, gateway = 1, action = "drain"}])",
-                                                 "move.toml");
-  const auto report = simulate_scenario(scenario.value(), {.thread_count = 1}).value();
-  const auto loss_count = report.at("violations").at("planned_move_loss").get<std::uint64_t>();
-  ASSERT_EQ(checker::count_violations(report), loss_count) << checker::format_summary(report);
-  expect_known_issue("A planned move loses a message of a channel with mixed lifetimes",
-                     loss_count == 0, fmt::format("{} lost", loss_count));
+event = [{at_s = 3, until_s = 5.9, gateway = 0, action = "drain"}, {at_s = 6, gateway = 1, action = "drain"}])");
+  EXPECT_GT(report.get_number("/takeovers/planned_moves"), 10);
+  EXPECT_EQ(report.get_number("/takeovers/unplanned_resets"), 0);
+}
+
+/// Commands and messages together take 70% of each robot's link.
+Report simulate_move_beside_downlink_messages() {
+  return simulate_text(R"(duration_s = 6
+warmup_s = 2
+robots = 6
+gateways = 2
+path = [{name = "a", delay_ms = 25, rate_mbps = 4.4}]
+operator = [{name = "driver", robots = [0, 6], delay_ms = 33, rate_mbps = 5.7}]
+traffic = [{direction = "down", peer = "operator", priority = "high", rate_pps = 160, size_bytes = 900},
+           {direction = "down", peer = "operator", channel = 9, rate_pps = 3, size_bytes = 74000, lifetime_ms = 1200},
+           {direction = "down", lease_exempt = true, priority = "high", rate_pps = 20, size_bytes = 100, lifetime_ms = 1000}]
+event = [{at_s = 3, gateway = 0, action = "drain"}])");
+}
+
+TEST(PlannedMoveTest, CommandsDoNotShareLinkWithMessageOfOldGateway) {
+  const Report report = simulate_move_beside_downlink_messages();
+  EXPECT_GT(report.get_number("/takeovers/planned_moves"), 1);
+  EXPECT_EQ(report.get_number("/takeovers/commands/on_time_ratio"), 1);
+}
+
+TEST(PlannedMoveTest, ExemptDatagramWaitsOneRoundTripBesideMessages) {
+  EXPECT_LT(
+      simulate_move_beside_downlink_messages().get_number("/takeovers/downlink_latency_ms/max"),
+      150);
 }
 
 TEST(PlannedMoveTest, MessageDoesNotFloodPathThatOldConnectionNeverUsed) {

@@ -83,6 +83,27 @@ event = [{at_s = 4, operator = "sue", action = "drain"}])");
   EXPECT_GT(missed_count, 150);
 }
 
+TEST(FullOperatorLinkTest, GatewayDropsLowestPriorityFirst) {
+  std::stringstream listing = list_history(R"(duration_s = 5
+path = [{name = "lte", delay_ms = 10}]
+operator = [{name = "alice", delay_ms = 5, rate_mbps = 2}]
+traffic = [{peer = "operator", priority = "normal", rate_pps = 60, burst = 2, size_bytes = 1000},
+           {peer = "operator", priority = "low", rate_pps = 300, burst = 3, size_bytes = 1000}])");
+  std::map<int, int> missing_flows;  // By offer index.
+  for (std::string line; std::getline(listing, line);) {
+    const auto read_value = [&](const std::string& key) {
+      return std::stoi(line.substr(line.find(key) + key.size()));
+    };
+    if (line.find("robot 0: offer") != std::string::npos && std::stod(line) > 2) {
+      missing_flows[read_value("index=")] = read_value("flow=");
+    } else if (line.find("operator 0: delivery") != std::string::npos) {
+      missing_flows.erase(read_value("index="));
+    }
+  }
+  EXPECT_GT(missing_flows.size(), 100);
+  EXPECT_TRUE(std::ranges::all_of(missing_flows, [](auto entry) { return entry.second == 1; }));
+}
+
 TEST(PreemptionTest, GapOfWaitingOperatorOmitsChannelsThatItDoesNotRead) {
   std::stringstream listing = list_history(R"(duration_s = 6
 path = [{name = "lte", delay_ms = 10}]

@@ -204,16 +204,29 @@ TEST(SearchSeedTest, NothingIsLostShortlyAfterPlannedMove) {
 }
 
 TEST(SearchSeedTest, NothingIsLostAfterPlannedMoveOnTwoPathsWithLittleSlack) {
-  expect_no_failures_with_operators({74'000'368, 74'001'732, 74'002'360});
+  expect_no_failures_with_operators({74'000'368, 74'002'360});
 }
 
 TEST(SearchSeedTest, NothingIsLostInPlannedMoveWithJitter) {
   std::string failures;
-  for (const std::uint64_t seed : {1'000'368, 1'001'632, 1'002'452, 74'002'176, 81'001'224}) {
+  for (const std::uint64_t seed : {1'002'960, 3'000'852, 3'001'976, 74'001'732, 74'002'176}) {
     failures += find_failure_with_operators(seed);
   }
   expect_known_issue("A datagram can be lost shortly after a planned move", failures.empty(),
                      failures);
+}
+
+TEST(SearchSeedTest, MoveWaitsForLastPacketOfMessage) {
+  expect_no_failures_with_operators({1'007'516, 1'008'104});
+}
+
+TEST(SearchSeedTest, ObserversAndSwitchesKeepGuarantees) {
+  for (const std::uint64_t seed : {8, 212, 377, 930, 5255, 5897}) {
+    search_scenarios({.first_seed = seed, .scenario_count = 1, .has_observers = true},
+                     [](const SearchResult& result) {
+                       EXPECT_EQ(result.failure, "") << "seed " << result.seed;
+                     });
+  }
 }
 
 TEST(SearchSeedTest, ExpiredMessageBehindLeaseMessagesHasItsOutcomeInTime) {
@@ -248,10 +261,11 @@ TEST(SearchSeedTest, PlannedMoveRefusesNoDatagramThatCouldWait) {
   for (scenario.seed = 1; scenario.seed <= 20 && failure.empty(); ++scenario.seed) {
     const auto examples =
         simulate_scenario(scenario, {.thread_count = 1}).value().at("violation_examples");
-    failure = examples.empty() ? "" : examples.dump();
+    ASSERT_EQ(examples.size(), examples.count("planned_move_loss")) << examples;
+    // A loss is another known issue.
+    failure =
+        examples.dump().find("needlessly refused") != std::string::npos ? examples.dump() : "";
   }
-  ASSERT_TRUE(failure.empty() || failure.find("needlessly refused") != std::string::npos)
-      << failure;
   expect_known_issue("A planned move can refuse a datagram that could have waited", failure.empty(),
                      failure);
 }

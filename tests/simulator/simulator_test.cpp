@@ -154,7 +154,7 @@ TEST_P(DrivenDrainTest, LosesNoLongMessageAtAnyPhaseOfItsPeriod) {
   EXPECT_EQ(takeovers["commands"]["on_time_ratio"], 1.0);
 }
 
-TEST_P(DrivenDrainTest, StopsWaitingForBarrierWhenOldGatewayCrashes) {
+TEST_P(DrivenDrainTest, CommandsLeaveOldGatewayThatCrashes) {
   const Json takeovers = simulate_takeover(
       "rate_pps = 20, size_bytes = 10000",
       make_gateway_event(2350, "drain") + make_gateway_event(2400 + GetParam(), "kill"));

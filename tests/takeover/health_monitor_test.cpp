@@ -1,6 +1,5 @@
 #include "takeover/operator/health_monitor.h"
 
-#include "takeover/lease/relayed_send_ids.h"
 #include "takeover/support.h"
 
 namespace mpdgram::takeover {
@@ -44,17 +43,6 @@ TEST_F(HealthMonitorTest, ToleratesOnePercent) {
     run_intervals(1, 1);
     EXPECT_EQ(monitor.get_health().uplink.miss_percent, 0);
   }
-}
-
-TEST(RelayedSendIdsTest, CountsOverlapWithRecentBatches) {
-  RelayedSendIds ids;
-  ids.add_batch(kStart, 10, 2);
-  ids.add_batch(kStart, 12, 3);
-  ids.add_batch(kStart + 1s, 20, 5);
-  EXPECT_EQ(ids.count_members(0, 10), 0);
-  EXPECT_EQ(ids.count_members(14, 8), 3);
-  ids.add_batch(kStart + kMaxLifetime + 1ms, 30, 1);
-  EXPECT_EQ(ids.count_members(0, 40), 6);
 }
 
 TEST_F(HealthMonitorTest, IgnoresCommandsThatRequestOvertook) {

@@ -54,6 +54,21 @@ TEST_F(RelayTest, OtherDatagramDoesNotSplitBatch) {
   EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 3));  // The status and the frame.
 }
 
+TEST_F(RelayTest, DoesNotCollectBatchForDistantOperator) {
+  LeaseRequest request = make_acquisition();
+  request.operator_rtt = 130ms;
+  receive_message(kAlice, request);
+  receive_message(kRobot, kGrantToAlice);
+  clear_records();
+  receive_slices({0, 1, 2});
+  EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 1, 1));
+}
+
+TEST_F(RelayTest, PadsConnectionWhoseNumbersTheRobotHasExceeded) {
+  receive_message(kRobot, LeaseStatus{.sequence_excess = 3});
+  EXPECT_EQ(robot_side.list_messages<Padding>().size(), 3);
+}
+
 TEST_F(RelayTest, PassesLossHintOfOperatorLegToRobotWithoutSettling) {
   grant_lease_to_alice();
   clear_records();

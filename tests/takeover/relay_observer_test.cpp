@@ -19,6 +19,7 @@ class ObserverTest : public RelayTest {
   }
   [[nodiscard]] std::vector<PeerId> list_recipients() const {
     std::vector<PeerId> peers;
+    peers.reserve(operator_side.sent.size());
     for (const SentDatagram& sent : operator_side.sent) {
       peers.push_back(sent.peer);
     }
@@ -41,19 +42,12 @@ TEST_F(ObserverTest, RobotNumbersChannelBeforeItLearnsOfReader) {
   EXPECT_THAT(robot_side.read_channels, ElementsAre(2));
 }
 
-TEST_F(ObserverTest, DatagramOfUndrivenRobotIsForwarded) {
+TEST_F(ObserverTest, ObserverReadsUndrivenRobotAndSettlesNothing) {
   start_observing();
   receive_uplink(kRobot, "frame");
   const auto datagram = operator_side.sent.at(0).decode_message<RelayedDatagram>();
   EXPECT_EQ(to_text(datagram.payload), "frame");
   EXPECT_EQ(datagram.stream, get_stream_id("r1", {}));
-  EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::forwarded));
-}
-
-TEST_F(ObserverTest, ObserverDoesNotHideFailureOfGatewayApplication) {
-  host.read_channels.set(2);
-  start_observing();
-  receive_uplink(kRobot, "frame");
   EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::dropped));
 }
 
@@ -223,6 +217,46 @@ TEST_F(ObserverTest, ParkedRequestSubscribesWhenRobotArrives) {
   receive_uplink(kOtherRobot, "before the status");
   receive_message(kOtherRobot, LeaseStatus{});
   EXPECT_EQ(operator_side.list_messages<RelayedDatagram>().size(), 1);
+}
+
+TEST_F(ObserverTest, RobotThatReturnsAtOnceRenewsParkedRequest) {
+  start_observing();
+  handle_event({kRobot, 1, Reset{}});
+  receive_message(kObserver, make_observation());
+  advance_time(2s);
+  handle_event({kRobot, 2, Connected{}});
+  advance_time(2s);
+  receive_message(kRobot, LeaseStatus{});
+  EXPECT_EQ(operator_side.list_messages<RelayedMessage>().size(), 1);
+}
+
+TEST_F(ObserverTest, BatchThatIsCompleteAfterGrantAwaitsOutcomeOfHolder) {
+  start_observing();
+  receive_slices({0, 1});
+  grant_lease_to_alice();
+  receive_slices({2});
+  const auto sent = std::ranges::find_if(
+      operator_side.sent, [](const SentDatagram& datagram) { return datagram.options.token != 0; });
+  ASSERT_NE(sent, operator_side.sent.end());
+  receiver.dispositions.clear();
+  handle_event(
+      {kAlice, 1,
+       OutcomeReport{
+           .count = 3, .outcome = Outcome::delivered, .first_token = sent->options.token}});
+  run_workers();
+  EXPECT_EQ(std::ranges::count(receiver.dispositions, Disposition::delivered), 3);
+}
+
+TEST_F(ObserverTest, SilentOperatorOfParkedRequestGetsAnswersButNoDatagrams) {
+  start_observing();
+  handle_event({kRobot, 2, Connected{}});
+  receive_message(kRobot, LeaseStatus{});
+  advance_time(4s);
+  receive_uplink(kRobot, "frame");
+  advance_time(kTickInterval);
+  run_workers();
+  EXPECT_THAT(operator_side.list_messages<RelayedDatagram>(), IsEmpty());
+  EXPECT_THAT(operator_side.list_messages<GatewayAnswer>(), testing::Not(IsEmpty()));
 }
 
 TEST_F(ObserverTest, ParkedRequestNeverAcquires) {

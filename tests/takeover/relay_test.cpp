@@ -131,7 +131,7 @@ TEST_F(RelayTest, RelaysNothingOnNextConnectionWithSameKeyBeforeItsStatus) {
   grant_lease_to_alice();
   handle_event({kRobot, 2, Connected{}});
   receive_uplink(kRobot, "frame");
-  EXPECT_THAT(operator_side.sent, IsEmpty());
+  EXPECT_THAT(operator_side.list_messages<RelayedDatagram>(), IsEmpty());
   receive_message(kAlice, Command{kSession});
   EXPECT_THAT(robot_side.sent, IsEmpty());
   EXPECT_THAT(host.events,

@@ -194,6 +194,15 @@ TEST_F(StreamTest, HoldsNoMoreThanOneBatchCanHave) {
   EXPECT_GT(receiver.get_settled_count(), kMaxBatchSize);
 }
 
+TEST_F(StreamTest, LargestIndicesOfAllSubstreamsDoNotWrap) {
+  EXPECT_FALSE(StreamHeader{.index = kMaxStreamIndex}.is_valid());
+  for (std::uint32_t substream = 1; substream <= UINT16_MAX; ++substream) {
+    const SubstreamProgress progress{static_cast<SubstreamId>(substream), kMaxStreamIndex};
+    receiver.handle_progress(now, {&progress, 1});
+  }
+  EXPECT_EQ(receiver.get_settled_count() / UINT16_MAX, kMaxStreamIndex);
+}
+
 TEST(RobotStreamTest, FollowsInstanceAndGrant) {
   std::vector<std::string> output;
   RobotStream stream{

@@ -25,6 +25,7 @@ class FakeHost final : public Host {
   [[nodiscard]] std::uint64_t get_reader_version() const override { return reader_version; }
   void write_delivery(const Delivery& delivery, std::string_view /*sender_name*/) override {
     deliveries.push_back(to_text(delivery.payload));
+    positions.emplace_back(delivery.epoch, delivery.sequence);
   }
   void write_event(const Event& event, std::string_view /*peer_name*/) override {
     events.push_back(event);
@@ -40,6 +41,7 @@ class FakeHost final : public Host {
   ChannelSet read_channels;
   std::uint64_t reader_version = 0;
   std::vector<std::string> deliveries;
+  std::vector<std::pair<Epoch, SequenceNumber>> positions;  ///< Of `deliveries`.
   std::vector<Event> events;
   std::map<HostDropReason, std::uint64_t> drop_counts;
   std::string log;

@@ -9,6 +9,9 @@ using namespace std::chrono_literals;
 constexpr Duration kDrainMargin = 40ms;
 /// A queue of this length is short even if the round trip leaves no time.
 constexpr Duration kMinQueueBudget = 10ms;
+/// A batch that has stayed in the queue for this long shows that its size makes the queue long.
+constexpr Duration kSlowBatchTime = 100ms;
+constexpr Duration kSlowBatchMemory = 5s;
 /// A periodic source's next long batch keeps the gate closed from the first time before it is due,
 /// which covers a switch, until the second time after.
 constexpr Duration kSwitchDuration = 250ms;
@@ -27,12 +30,17 @@ bool DepartureGate::admit_offer(TimePoint now, Batch batch, const SendOptions& o
     byte_count += send::count_packet_bytes(payload.size());
   }
   // Any other batch does not outlive the datagrams that may have to wait for it.
-  const bool is_long = options.lifetime > std::max(min_lifetime_, kDefaultLifetime) &&
-                       is_queue_long(now, byte_count);
+  const bool has_long_lifetime = options.lifetime > std::max(min_lifetime_, kDefaultLifetime);
+  const bool was_slow =
+      now < slow_batch_.time + kSlowBatchMemory && byte_count >= slow_batch_.byte_count;
+  const bool is_long = has_long_lifetime && (was_slow || is_queue_long(now, byte_count));
   const Duration flush_time = connection_.get_transfer().estimate_flush_time(now, byte_count);
   if (is_limited_ &&
       (is_long || (flush_time > flush_time_limit_ && options.priority != Priority::high))) {
     return false;
+  }
+  if (has_long_lifetime && byte_count > send::count_packet_bytes(kMaxPayloadSize)) {
+    queued_batch_ = {now, byte_count};
   }
   if (is_long && !std::exchange(has_long_queue_, true)) {
     long_batch_interval_ = now - std::exchange(long_batch_time_, now);
@@ -61,6 +69,17 @@ Duration DepartureGate::get_min_remaining_lifetime() const {
 }
 
 void DepartureGate::update_state(TimePoint now) {
+  // A window or a short lifetime may keep even the last packet of a batch waiting for a round trip.
+  if (queued_batch_ &&
+      connection_.get_transfer().has_queued_batch([](const send::QueuedBatch& batch) {
+        return batch.packet_count > 1 && batch.lifetime > kDefaultLifetime;
+      })) {
+    if (now > queued_batch_->time + kSlowBatchTime) {
+      slow_batch_ = {now, queued_batch_->byte_count};
+    }
+    return;
+  }
+  queued_batch_.reset();
   if (has_long_queue_ && !is_queue_long(now, 0)) {
     has_long_queue_ = false;
     long_queue_end_time_ = now;

@@ -31,6 +31,11 @@ class DepartureGate {
   [[nodiscard]] bool is_open(TimePoint now) const;
 
  private:
+  struct BatchSample {
+    TimePoint time = kDistantPast;
+    std::size_t byte_count = 0;
+  };
+
   [[nodiscard]] bool is_queue_long(TimePoint now, std::size_t additional_bytes) const;
 
   const connection::Connection& connection_;
@@ -45,6 +50,9 @@ class DepartureGate {
   /// When the latest batch made the queue long, and the time since the one before.
   TimePoint long_batch_time_ = kDistantPast;
   Duration long_batch_interval_{};
+  std::optional<BatchSample>
+      queued_batch_;        ///< The latest with a long lifetime, until it has left.
+  BatchSample slow_batch_;  ///< The latest of those that left slowly.
 };
 
 }  // namespace mpdgram::endpoint

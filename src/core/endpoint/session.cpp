@@ -413,7 +413,9 @@ void Session::update_downlink_phase(TimePoint now) {
   } else if ((is_requested || is_downlink_ending_) &&
              downlink_source_ != DownlinkSource::applications &&
              downlink_phase_.get_phase() < wire::Phase::relaying &&
-             !connection_.get_transfer().has_application_datagrams()) {
+             !connection_.get_transfer().has_queued_batch([](const send::QueuedBatch& batch) {
+               return batch.channel != kReservedChannel;
+             })) {
     downlink_phase_.announce_phase(now, wire::Phase::relaying);
   }
 }

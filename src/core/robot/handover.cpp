@@ -6,6 +6,8 @@ namespace {
 /// How long an application may go on sending through the old gateway.
 constexpr Duration kDownlinkOverlap = std::chrono::seconds{1};
 /// A waiting datagram is released this long before its deadline, so that it can be read in time.
+constexpr Duration kMinReadMargin = std::chrono::milliseconds{10};
+/// The plan leaves more, because the datagram may also wait in its gateway's send queue.
 constexpr Duration kReadMargin = std::chrono::milliseconds{15};
 /// Allows for a late timer and for a lost copy of a notice.
 constexpr Duration kNoticeMargin = std::chrono::milliseconds{5};
@@ -128,7 +130,7 @@ void Handover::update_downlink(TimePoint now, const endpoint::Session& old_sessi
   const TimePoint deadline =
       new_session.get_connection().get_transfer().get_earliest_receive_deadline();
   if (deadline != kNever && !is_overlapping_) {
-    downlink_end_time_ = std::min(downlink_end_time_, deadline - kReadMargin);
+    downlink_end_time_ = std::min(downlink_end_time_, deadline - kMinReadMargin);
     arrival_time_ = std::min(arrival_time_, now);
     const TimePoint due_time = old_session.get_answer_due_time();
     failure_time_ = due_time == kNever

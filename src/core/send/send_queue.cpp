@@ -161,12 +161,6 @@ PayloadPool::Handle SendQueue::pop_payload(ChannelQueue& channel) {
   return payload;
 }
 
-bool SendQueue::has_application_datagrams() const {
-  return std::ranges::any_of(channels_, [](const auto& entry) {
-    return !entry.second->empty() && entry.second->get_newest_batch().channel != kReservedChannel;
-  });
-}
-
 bool SendQueue::is_full(std::size_t bytes_ahead) const {
   return datagram_count_ >=
          (2 * bytes_ahead > get_bytes(Priority::low) ? 1 : 2) * kMaxQueuedDatagramCount;

@@ -58,8 +58,13 @@ class SendQueue {
   PayloadPool::Handle pop_payload(ChannelQueue& channel);
 
   [[nodiscard]] bool empty() const { return datagram_count_ == 0; }
-  /// Returns true if a datagram waits that is not on kReservedChannel.
-  [[nodiscard]] bool has_application_datagrams() const;
+  /// Returns true if the oldest or the newest batch of a channel satisfies `predicate`.
+  [[nodiscard]] bool has_batch(const auto& predicate) const {
+    return std::ranges::any_of(channels_, [&](const auto& entry) {
+      return !entry.second->empty() && (predicate(entry.second->get_oldest_batch()) ||
+                                        predicate(entry.second->get_newest_batch()));
+    });
+  }
   /// Returns true if the queue has too many datagrams to take a batch behind `bytes_ahead`.
   [[nodiscard]] bool is_full(std::size_t bytes_ahead) const;
   /// Returns the UDP payload bytes of the queued packets that have `priority` or a higher one.

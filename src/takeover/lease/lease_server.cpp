@@ -102,54 +102,55 @@ void LeaseServer::handle_timeout(TimePoint now) {
 
 void LeaseServer::handle_event(const Event& event) {
   const TimePoint now = robot_.get_time();
+  const std::string& gateway_name = robot_.get_peer(event.peer)->name;
   if (const auto* gap = std::get_if<Gap>(&event.detail)) {
     // The stream has its own gaps, and a lost control message is none.
     if (!lease_.is_held(now) || !config_.lease.exempt_channels.empty()) {
-      writer_.write_gap(event.epoch, *gap, robot_.get_peer(event.peer)->name);
+      writer_.write_gap(event.epoch, *gap, gateway_name);
     }
     return;
   }
-  if (std::holds_alternative<Reset>(event.detail)) {
-    // No datagram may follow its connection's Reset, and none need wait for that connection.
-    commands_.flush_datagrams(now);
-    writer_.handle_timeout(now);
-    writer_.end_connection(event.epoch);
-    is_connected_ = is_connected_ && event.epoch != epoch_;
-    if (!std::get<Reset>(event.detail).is_planned_move) {
-      uplink_.abandon_other_routes(is_connected_ ? get_route() : RouteId{});
-    }
-  } else if (std::holds_alternative<Connected>(event.detail)) {
-    writer_.start_connection(event.peer, event.epoch);
-    writer_.handle_timeout(now);
+  if (const auto* reset = std::get_if<Reset>(&event.detail)) {
+    handle_reset(now, event.epoch, *reset);
   }
-  host_.write_event(event, robot_.get_peer(event.peer)->name);
+  host_.write_event(event, gateway_name);
   if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
-    const auto relayed_count = relayed_ids_.count_members(report->first_send_id, report->count);
-    if (report->outcome == Outcome::refused) {
-      count_refusal(report->refusal_reason, relayed_count);
-    }
     pending_outcome_count_ -= report->first_token != 0 ? report->count : 0;
-    if (shutdown_deadline_ != kNever) {
-      continue_shutdown(robot_.get_time());
-    }
-    return;
-  }
-  if (event.detail == EventDetail{Reachability{true}}) {
+    continue_shutdown(now);
+  } else if (event.detail == EventDetail{Reachability{true}}) {
     handle_reconnect(now);
   } else if (std::holds_alternative<Connected>(event.detail)) {
-    if (!std::exchange(is_connected_, true)) {
-      first_epoch_ = event.epoch;
-      uplink_.abandon_other_routes(RouteId{std::uint64_t{event.epoch}});
-    }
-    epoch_ = event.epoch;
-    arrived_end_ = 0;
-    handle_reconnect(now);
-    apply_lease_change(now);
-    is_status_due_ = true;
-    if (stored_grant_ || has_subscribers() || now < displacement_expiry_) {
-      send_status(now);
-    }
-  } else if (event.detail == EventDetail{Reset{ResetReason::superseded}} && event.epoch == epoch_) {
+    handle_connected(now, event);
+  }
+}
+
+void LeaseServer::handle_connected(TimePoint now, const Event& event) {
+  writer_.start_connection(event.peer, event.epoch);
+  writer_.handle_timeout(now);
+  epoch_ = event.epoch;
+  arrived_end_ = 0;
+  if (!std::exchange(is_connected_, true)) {
+    first_epoch_ = epoch_;
+    uplink_.abandon_other_routes(get_route());
+  }
+  handle_reconnect(now);
+  apply_lease_change(now);
+  is_status_due_ = true;
+  if (stored_grant_ || has_subscribers() || now < displacement_expiry_) {
+    send_status(now);
+  }
+}
+
+void LeaseServer::handle_reset(TimePoint now, Epoch epoch, const Reset& reset) {
+  // No datagram may follow its connection's Reset, and none need wait for that connection.
+  commands_.flush_datagrams(now);
+  writer_.handle_timeout(now);
+  writer_.end_connection(epoch);
+  is_connected_ = is_connected_ && epoch != epoch_;
+  if (!reset.is_planned_move) {
+    uplink_.abandon_other_routes(is_connected_ ? get_route() : RouteId{});
+  }
+  if (reset == Reset{ResetReason::superseded} && epoch == epoch_) {
     // This robot has no newer connection, so another one has authenticated with its key.
     displacement_expiry_ = now + kDisplacementReportDuration;
     health_.record_duplicate(now);
@@ -205,12 +206,12 @@ SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
     uplink_.record_batch(robot_.get_time(), get_route(), options, batch.size());
     pending_outcome_count_ += batch.size();
   }
-  if (operator_channels_[options.channel]) {
-    if (result) {
-      relayed_ids_.add_batch(robot_.get_time(), *result, batch.size());
-    } else {
-      count_refusal(result.error().reason, batch.size());
-    }
+  if (operator_channels_[options.channel] && result) {
+    moves_.record_batch(robot_.get_time(), batch, options, operator_rate_.value_or(SendRate{}));
+  } else if (operator_channels_[options.channel]) {  // A later refusal is in a gap instead.
+    drops_.count_drops(Direction::uplink,
+                       to_miss_cause(result.error().reason, MissCause::robot_link_full),
+                       batch.size());
   }
   return result;
 }
@@ -319,16 +320,11 @@ void LeaseServer::apply_lease_change(TimePoint now) {
   drops_ = {};
   unconsumed_commands_ = {};
   operator_channels_.reset();
-  relayed_ids_ = {};
   const TransportPolicy policy = lease_.is_held(now)
                                      ? make_lease_policy(config_.policy, config_.lease.weight)
                                      : config_.policy;
   robot_.set_profile(policy.profile);
   (void)robot_.set_weight(policy.weight);  // The settings limit both weights to valid values.
-}
-
-void LeaseServer::count_refusal(RefusalReason reason, std::uint64_t count) {
-  drops_.count_drops(Direction::uplink, to_miss_cause(reason, MissCause::robot_link_full), count);
 }
 
 std::uint32_t LeaseServer::get_sequence_excess() const {

@@ -9,7 +9,6 @@
 #include "takeover/lease/lease.h"
 #include "takeover/lease/link_reporter.h"
 #include "takeover/lease/move_coordinator.h"
-#include "takeover/lease/relayed_send_ids.h"
 #include "takeover/lease_policy.h"
 #include "takeover/lease_view.h"
 #include "takeover/stream/stream_receiver.h"
@@ -64,6 +63,8 @@ class LeaseServer {
  private:
   void handle_command(TimePoint now, const Delivery& delivery, const Command& command);
   void handle_request(TimePoint now, const Delivery& delivery, const LeaseRequest& request);
+  void handle_connected(TimePoint now, const Event& event);
+  void handle_reset(TimePoint now, Epoch epoch, const Reset& reset);
   void write_command(const Delivery& delivery);
   void drop_command(const Delivery& delivery);
   [[nodiscard]] SendResult send_stream_batch(Batch batch, SendOptions options);
@@ -75,7 +76,6 @@ class LeaseServer {
   void handle_reconnect(TimePoint now);
   void apply_lease_change(TimePoint now);
   void continue_shutdown(TimePoint now);
-  void count_refusal(RefusalReason reason, std::uint64_t count);
   [[nodiscard]] std::uint32_t get_sequence_excess() const;
   void repeat_status(TimePoint now);
   void send_status(TimePoint now, std::optional<LinkQuality> link_quality = std::nullopt);
@@ -106,7 +106,6 @@ class LeaseServer {
   ChannelSet observed_channels_;       ///< Those that a recent request has named.
   ChannelSet next_observed_channels_;  ///< Replaces them at `observation_expiry_`.
   TimePoint observation_expiry_ = TimePoint::min();
-  RelayedSendIds relayed_ids_;
   Epoch epoch_ = 0;                 ///< Of the latest connection.
   SequenceNumber arrived_end_ = 0;  ///< Follows the latest datagram of that connection.
   Epoch first_epoch_ = 0;           ///< See LeaseStatus.

@@ -1,5 +1,7 @@
 #include "takeover/lease/move_coordinator.h"
 
+#include "base/duration_math.h"
+
 namespace mpdgram::takeover {
 namespace {
 
@@ -29,7 +31,27 @@ void MoveCoordinator::update_state(TimePoint now, bool is_held, bool has_grant) 
   if (std::exchange(contact_, contact) != contact) {
     robot_.set_operator_contact(contact);
   }
-  const bool is_permitted = now >= preemption_end_time_;
+  update_permission(now);
+}
+
+void MoveCoordinator::record_batch(TimePoint now, Batch batch, const SendOptions& options,
+                                   SendRate operator_rate) {
+  Duration& min_lifetime = min_lifetimes_.try_emplace(options.channel, kMaxLifetime).first->second;
+  min_lifetime = std::min(min_lifetime, options.lifetime);
+  if (is_long_batch(batch) && options.lifetime > min_lifetime) {
+    double bit_count = 0;
+    for (const Payload payload : batch) {
+      bit_count += 8.0 * static_cast<double>(payload.size());
+    }
+    const auto rate = std::max<double>(static_cast<double>(operator_rate.bits_per_second), 1);
+    long_batch_end_time_ = std::max(
+        long_batch_end_time_, now + std::min(from_seconds(bit_count / rate), options.lifetime));
+  }
+  update_permission(now);
+}
+
+void MoveCoordinator::update_permission(TimePoint now) {
+  const bool is_permitted = now >= std::max(preemption_end_time_, long_batch_end_time_);
   if (std::exchange(is_move_permitted_, is_permitted) != is_permitted) {
     robot_.set_move_permitted(is_permitted);
   }

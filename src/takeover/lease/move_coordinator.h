@@ -1,7 +1,7 @@
 #pragma once
 
 #include "api/internal_endpoint.h"
-#include "takeover/control_message.h"
+#include "takeover/stream/stream_sender.h"
 
 namespace mpdgram::takeover {
 
@@ -18,11 +18,18 @@ class MoveCoordinator {
   void set_preemption_pending(TimePoint now, bool is_pending);
   /// The holder's requests may have been missing because of the robot's own links or process.
   void handle_reconnect(TimePoint now) { contact_time_ = now; }
+  /// Takes each accepted batch for the holder. A datagram with a shorter lifetime could not wait at
+  /// the operator for a long batch of its channel, so a move waits while that crosses its leg.
+  void record_batch(TimePoint now, Batch batch, const SendOptions& options, SendRate operator_rate);
   /// Call it on every tick, and after every request. `has_grant` is false after a release.
   void update_state(TimePoint now, bool is_held, bool has_grant);
 
  private:
+  void update_permission(TimePoint now);
+
   api::InternalRobot& robot_;
+  std::map<ChannelId, Duration> min_lifetimes_;
+  TimePoint long_batch_end_time_ = TimePoint::min();
   bool is_move_permitted_ = true;
   OperatorContact contact_ = OperatorContact::unsupported;
   TimePoint preemption_end_time_ = TimePoint::min();

@@ -8,9 +8,10 @@ namespace mpdgram::takeover {
 
 /// Selects the link that carries an operator's commands.
 ///
-/// In a planned move, the robot receives from both gateways and restores the order. A command can
-/// wait there only until its own deadline. So a substream that mixes lifetimes stays on the old
-/// link until its long batch has its outcome, or the next one starts. All others switch at once.
+/// In a planned move, the robot receives from both gateways and restores the order. Commands switch
+/// at once, unless a *message*, a long batch with a long lifetime, is on the old link. The old
+/// gateway would fill the robot's link with it, and a command of its substream could not wait for
+/// it. So they stay until its outcome, or until the next message has left on the new link.
 class CommandRoute {
  public:
   /// In a planned move, the old link stays in use until release_previous_link.
@@ -34,23 +35,26 @@ class CommandRoute {
   }
 
  private:
-  /// A batch of several packets.
-  struct LongBatch {
-    const Link* link = nullptr;
-    SendId last_send_id = 0;
-    Duration lifetime{};
-    TimePoint deadline = TimePoint::min();
-  };
   struct Substream {
-    Duration min_lifetime = kMaxLifetime;
-    LongBatch long_batch;  ///< The latest one, until its outcome.
+    [[nodiscard]] bool is_message(Batch batch, const SendOptions& options) const {
+      return is_long_batch(batch) && options.lifetime > min_lifetime;
+    }
+
+    const Link* link = nullptr;  ///< Of the latest batch.
+    Duration min_lifetime = kDefaultLifetime;
+    /// Of the latest message on `link`, until its outcome.
+    SendId message_send_id = 0;
+    TimePoint message_deadline = TimePoint::min();
   };
 
-  [[nodiscard]] bool must_stay(const Substream& substream) const;
+  /// Returns true if the message of `substream` may still be on its way through the old gateway.
+  [[nodiscard]] bool has_old_message(const Substream& substream) const;
+  [[nodiscard]] bool is_old_link_busy() const;
 
   Link* link_ = nullptr;
   Link* previous_link_ = nullptr;
   TimePoint overlap_end_time_;
+  bool has_successor_ = false;  ///< A message on the new link follows one on the old link.
   std::map<SubstreamId, Substream> substreams_;
 };
 

@@ -199,9 +199,9 @@ bool RobotClient::follow_robot(Link& link, TimePoint send_time, Epoch epoch,
   const bool is_reading = is_observing_ || is_own;
   const bool is_expected = is_reading || (has_waited_for_holder_ && takeover != nullptr);
   if (!std::exchange(is_stream_expected_, is_expected) || is_reading || !is_expected) {
-    stream_.handle_status(
-        now, status, is_expected ? get_read_channels(Direction::uplink) : ChannelSet{},
-        is_observing_ && !is_own ? get_read_channels(Direction::commands) : ChannelSet{});
+    stream_.handle_status(now, status,
+                          is_expected ? get_read_channels(Direction::uplink) : ChannelSet{},
+                          is_observing_ ? get_read_channels(Direction::commands) : ChannelSet{});
   }
   record_arrival(now);
   return true;
@@ -298,12 +298,14 @@ void RobotClient::record_arrival(TimePoint now) {
 
 /// Commands that follow a false alarm are lost. So the silence must be longer while the robot's
 /// gateway still answers, because the recent intervals underestimate those of irregular traffic.
+/// If those are long, the robot moves before its silence can be told from a few losses.
 bool RobotClient::is_robot_silent(TimePoint now) const {
   if (robot_link_ == nullptr) {
     return false;
   }
   const int interval_count = robot_link_->get_status().is_responsive ? 2 : 1;
-  return now - (interval_count * longest_arrival_interval_) - kFailoverMargin > last_arrival_time_;
+  return interval_count * longest_arrival_interval_ <= kMaxArrivalInterval &&
+         now - (interval_count * longest_arrival_interval_) - kFailoverMargin > last_arrival_time_;
 }
 
 bool RobotClient::is_searching(TimePoint now) const {

@@ -30,9 +30,7 @@ void OperatorLeg::handle_command(const Delivery& delivery, const Command& comman
     command_session_ = command.session;
     command_robot_name_ = session->second.robot_name;
   }
-  Delivery unwrapped = delivery;
-  unwrapped.channel = command.header.channel;
-  commands_.add_datagram(unwrapped, encode_control_message(command), command.header.subchannel);
+  commands_.add_datagram(delivery, command.header.get_substream(), encode_control_message(command));
 }
 
 void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request) {

@@ -4,7 +4,8 @@
 
 #include "base/rate_limiter.h"
 #include "takeover/drop_counters.h"
-#include "takeover/relay/priority_assembler.h"
+#include "takeover/relay/batch_assembler.h"
+#include "takeover/relay/forwarder.h"
 
 namespace mpdgram::takeover {
 
@@ -51,7 +52,7 @@ class OperatorLeg {
   std::map<SessionId, Session> sessions_;  ///< Of that connection.
   SessionId command_session_{};            ///< Of all that `commands_` holds.
   std::string command_robot_name_;
-  PriorityAssembler commands_{forwarder_, std::bind_front(&OperatorLeg::post_commands, this)};
+  BatchAssembler commands_{std::bind_front(&OperatorLeg::post_commands, this)};
   std::set<std::uint16_t> refused_subchannels_;        ///< Those whose latest batch was refused.
   TimePoint driving_end_time_ = TimePoint::min();      ///< Until then, observed robots yield.
   SendOptions control_options_ = kControlSendOptions;  ///< With the latest request's lifetime.

@@ -34,8 +34,7 @@ class RelayBatch {
 
   /// The token identifies the receipts that the messages' outcomes settle, or is 0.
   SendOptions options;
-  /// It is the rest of the previous batch of its subchannel.
-  bool is_continuation = false;
+  bool is_continuation = false;  ///< It lacks the first datagram of the source's batch.
 
  private:
   struct Storage {

@@ -1,5 +1,7 @@
 #include "takeover/relay/robot_leg.h"
 
+#include "takeover/relay/robot_directory.h"
+
 namespace mpdgram::takeover {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr std::size_t kMaxWaitingBytes = kMaxBatchBytes;
 constexpr RateLimit kQueryLimit{.events_per_second = 20, .burst_size = 10};
 /// Each change causes log records and events, and only a faulty robot reports more.
 constexpr RateLimit kLeaseChangeLimit{.events_per_second = 5, .burst_size = 30};
+/// A batch with less time to spare is not collected, so that it uses both legs at once.
+constexpr Duration kMinAssemblySlack = std::chrono::milliseconds{25};
 /// For each status. They yield to everything else.
 constexpr std::uint32_t kMaxPaddingCount = 16;
 constexpr SendOptions kPaddingSendOptions{.channel = kControlChannel,
@@ -53,15 +57,14 @@ void RobotLeg::handle_datagram(const Delivery& delivery, const StreamHeader& hea
     return;
   }
   Delivery relayed = delivery;
-  if (!is_for_holder) {  // No observer settles a receipt, or delays its release.
-    if (!host_.get_read_channels(peer_)[delivery.channel]) {
-      delivery.receipt.mark_forwarded();
-    }
-    relayed.receipt = {};
-  }
+  relayed.receipt = delivery.receipt.make_relay_copy();  // Only the holder's leg can settle it.
   uplink_.add_datagram(
-      relayed, encode_control_message(RelayedDatagram{proof_->stream, header, delivery.payload}),
-      header.subchannel);
+      relayed, header.get_substream(),
+      encode_control_message(RelayedDatagram{proof_->stream, header, delivery.payload}));
+  if (is_for_holder &&
+      gateway_.get_time() + holder->operator_rtt + kMinAssemblySlack > delivery.deadline) {
+    uplink_.flush_batch(delivery.priority);
+  }
 }
 
 void RobotLeg::hold_early_datagram(const Delivery& delivery, const StreamHeader& header) {
@@ -82,7 +85,7 @@ void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMes
   if (status != nullptr && !apply_status(delivery.capture_time, *status)) {
     return;
   }
-  uplink_.flush_stalled_batches(gateway_.get_time());
+  uplink_.flush_overdue_batches(gateway_.get_time());
   const Request* const holder = find_holder_request();
   const SendOptions options =
       delivery.get_relay_options(kControlChannel, kControlSendOptions.priority);
@@ -92,7 +95,7 @@ void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMes
       own_status->request_age += request.gateway_age;
       own_status->has_duplicate |= gateway_.has_duplicate(peer_);
       own_status->command_progress.clear();
-      if (request.session != status->session || operator_name != status->operator_name) {
+      if (operator_name != status->operator_name) {  // A parked request's session may be old.
         own_status->session = {};
         if (holder != nullptr && !request.command_channels.empty()) {
           own_status->command_progress = holder->state.progress;
@@ -137,8 +140,6 @@ void RobotLeg::handle_event(const Event& event) {
   observers_.handle_connect();
 }
 
-void RobotLeg::flush_uplink() { uplink_.flush_overdue_batches(kNever); }
-
 void RobotLeg::post_reset(Epoch epoch, const Reset& reset) {
   flush_uplink();
   connection_.last_reset = {epoch, epoch == connection_.epoch ? reset : Reset{reset.reason}};
@@ -178,7 +179,7 @@ bool RobotLeg::store_request(const OperatorRequest& message) {
 void RobotLeg::add_parked_requests(std::span<const OperatorRequest> messages) {
   for (const OperatorRequest& message : messages) {
     const Request* const request = find_request(message.operator_name);
-    if (request == nullptr || request->arrival_time < message.arrival_time) {
+    if (request == nullptr || request->arrival_time <= message.arrival_time) {
       store_request(message);
       requests_.at(message.operator_name).is_parked = true;
       post_answer(requests_.at(message.operator_name), RequestProgress::idle_standby);
@@ -287,7 +288,7 @@ void RobotLeg::handle_message(const CommandBatch& message) {
 
 /// A Command has the holder's session, which no observer may learn.
 void RobotLeg::copy_commands_to_observers(const RelayBatch& batch) {
-  const ChannelId channel = SubstreamProgress{batch.options.subchannel}.get_channel();
+  const ChannelId channel = get_substream_channel(batch.options.subchannel);
   if (!proof_ || !observers_.get_channels(Direction::commands)[channel]) {
     return;
   }
@@ -375,12 +376,17 @@ void RobotLeg::announce_operator() {
 }
 
 void RobotLeg::handle_tick(TimePoint now) {
-  std::erase_if(requests_, [now](const auto& entry) { return entry.second.expiry <= now; });
-  for (const auto& [operator_name, request] : requests_) {
-    if (request.is_parked) {
+  for (auto& [operator_name, request] : requests_) {
+    if (request.is_parked && request.expiry <= now && connection_.epoch != 0) {
+      // Its operator may be paused or cut off, so it gets no more datagrams, but still the answers.
+      const TimePoint expiry = request.arrival_time + kParkedRequestTimeout;
+      request = {{}, request.route, {}, request.arrival_time, expiry, true};
+    }
+    if (request.is_parked && (connection_.epoch != 0 || gateway_.has_any_standby(peer_))) {
       post_answer(request, RequestProgress::idle_standby);
     }
   }
+  std::erase_if(requests_, [now](const auto& entry) { return entry.second.expiry <= now; });
   announce_operator();
   if (!has_left_) {  // Otherwise the statuses take the new gateway, and commands still this one.
     lease_.expire_lease(now, connection_.is_reachable);

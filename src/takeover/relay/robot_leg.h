@@ -6,8 +6,8 @@
 #include "base/channel_set.h"
 #include "base/deadline_queue.h"
 #include "takeover/lease_view.h"
+#include "takeover/relay/batch_assembler.h"
 #include "takeover/relay/observer_set.h"
-#include "takeover/relay/priority_assembler.h"
 
 namespace mpdgram::takeover {
 
@@ -106,7 +106,7 @@ class RobotLeg {
   void repeat_preemption(Request& request, const SendOptions& options);
   void copy_commands_to_observers(const RelayBatch& batch);
   void hold_early_datagram(const Delivery& delivery, const StreamHeader& header);
-  void flush_uplink();
+  void flush_uplink() { uplink_.flush_overdue_batches(kNever); }
   void post_reset(Epoch epoch, const Reset& reset);
   /// Returns false if `status` exceeds the limit of lease changes, and is ignored.
   [[nodiscard]] bool apply_status(TimePoint send_time, const LeaseStatus& status);
@@ -150,7 +150,7 @@ class RobotLeg {
   RateLimiter query_limiter_;
   TimePoint forward_time_ = TimePoint::min();  ///< Of the latest request to the robot.
   TimePoint announcement_time_ = TimePoint::min();
-  PriorityAssembler uplink_{forwarder_, std::bind_front(&RobotLeg::post_uplink, this)};
+  BatchAssembler uplink_{std::bind_front(&RobotLeg::post_uplink, this)};
 };
 
 }  // namespace mpdgram::takeover

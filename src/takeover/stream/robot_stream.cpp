@@ -8,7 +8,9 @@ RobotStream::RobotStream(std::string robot_name, const DeliveryHandler& handle_d
       uplink_(std::bind_front(handle_delivery, Direction::uplink),
               std::bind_front(handle_gap, Direction::uplink)),
       commands_(std::bind_front(handle_delivery, Direction::commands),
-                std::bind_front(handle_gap, Direction::commands)) {}
+                std::bind_front(handle_gap, Direction::commands)) {
+  commands_.share_output(uplink_);
+}
 
 void RobotStream::handle_status(TimePoint now, const LeaseStatus& status,
                                 const ChannelSet& expected_channels,

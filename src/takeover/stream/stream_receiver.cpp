@@ -30,16 +30,16 @@ std::uint64_t StreamReceiver::Substream::find_batch_end() const {
   return 0;
 }
 
-StreamReceiver::Substream& StreamReceiver::get_substream(SubstreamId id, ChannelId channel) {
+StreamReceiver::Substream& StreamReceiver::get_substream(SubstreamId id) {
   const auto [entry, is_new] = substreams_.try_emplace(id);
-  if (is_new && !expected_channels_[channel]) {
+  if (is_new && !expected_channels_[get_substream_channel(id)]) {
     entry->second.gap_start = kMaxStreamIndex;
   }
   return entry->second;
 }
 
 void StreamReceiver::insert_datagram(TimePoint now, const StreamHeader& header, Delivery delivery) {
-  Substream& substream = get_substream(header.get_substream(), header.channel);
+  Substream& substream = get_substream(header.get_substream());
   if (header.index < substream.next_index || substream.held.contains(header.index)) {
     return;
   }
@@ -79,8 +79,8 @@ void StreamReceiver::insert_datagram(TimePoint now, const StreamHeader& header, 
 void StreamReceiver::handle_progress(TimePoint now, std::span<const SubstreamProgress> progress,
                                      const ChannelSet& expected_channels) {
   for (const SubstreamProgress& entry : progress) {
-    if (expected_channels[entry.get_channel()]) {
-      Substream& substream = get_substream(entry.substream, entry.get_channel());
+    if (expected_channels[get_substream_channel(entry.substream)]) {
+      Substream& substream = get_substream(entry.substream);
       substream.gap_start =
           std::min(substream.gap_start, entry.expired_end + entry.unexpired_count);
       advance_substream(now, substream, entry.expired_end);
@@ -125,7 +125,7 @@ void StreamReceiver::advance_substream(TimePoint now, Substream& substream, std:
 
 void StreamReceiver::deliver_datagram(TimePoint now, Substream& substream,
                                       const Delivery& delivery) {
-  const Substream*& latest = latest_substreams_[static_cast<std::size_t>(delivery.priority)];
+  const Substream*& latest = (*latest_substreams_)[static_cast<std::size_t>(delivery.priority)];
   // The first part of a batch could wait no longer, and another datagram has followed it.
   const bool is_interrupted =
       !delivery.starts_batch && substream.is_inside_batch && latest != &substream;
@@ -159,7 +159,10 @@ void StreamReceiver::reset_stream(const ChannelSet& expected_channels) {
                            std::min(substream.gap_start, substream.held.begin()->first)));
     }
   }
-  *this = {std::move(handle_delivery_), std::move(handle_gap_)};
+  substreams_.clear();
+  waiting_substreams_.clear();
+  next_timeout_ = kNever;
+  settled_count_ = held_size_ = 0;
   expected_channels_ = expected_channels;
 }
 

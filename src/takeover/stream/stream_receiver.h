@@ -29,6 +29,8 @@ class StreamReceiver {
                  std::function<void(std::uint64_t count)> handle_gap)
       : handle_delivery_(std::move(handle_delivery)), handle_gap_(std::move(handle_gap)) {}
 
+  /// Keeps the deliveries of this object and of `other` out of each other's batches.
+  void share_output(const StreamReceiver& other) { latest_substreams_ = other.latest_substreams_; }
   /// `delivery` has the application's payload. Ignores an index that was delivered or is in a gap.
   void insert_datagram(TimePoint now, const StreamHeader& header, Delivery delivery);
   /// Makes gaps of the missing datagrams of `expected_channels` that have expired. A channel's gaps
@@ -64,7 +66,7 @@ class StreamReceiver {
     bool is_inside_batch = false;                ///< The latest delivery has not ended its batch.
   };
 
-  [[nodiscard]] Substream& get_substream(SubstreamId id, ChannelId channel);
+  [[nodiscard]] Substream& get_substream(SubstreamId id);
   /// Ends the waits of the datagrams that are due by `horizon`, and of their predecessors.
   void release_datagrams(TimePoint now, TimePoint horizon);
   /// Settles all indices below `end`, and then the batches that need not wait.
@@ -79,7 +81,8 @@ class StreamReceiver {
   TimePoint next_timeout_ = kNever;           ///< No held datagram is due earlier.
   ChannelSet expected_channels_ = ~ChannelSet{};
   /// By Priority: the substream of the latest delivery.
-  std::array<const Substream*, kPriorityCount> latest_substreams_{};
+  using LatestSubstreams = std::array<const Substream*, kPriorityCount>;
+  std::shared_ptr<LatestSubstreams> latest_substreams_ = std::make_shared<LatestSubstreams>();
   std::uint64_t settled_count_ = 0;
   std::size_t held_size_ = 0;  ///< In bytes.
 };

@@ -11,6 +11,11 @@ namespace mpdgram::takeover {
 /// Identifies a sequence of connections that keeps the order of each substream.
 enum class RouteId : std::uint64_t {};
 
+/// Returns true if `batch` takes several packets.
+[[nodiscard]] inline bool is_long_batch(Batch batch) {
+  return batch.size() > 1 || (!batch.empty() && batch.front().size() > kMaxPayloadSize);
+}
+
 /// Numbers the datagrams of one stream at its source. Each (channel, subchannel) is a substream
 /// with its own indices, which continue across connections.
 class StreamSender {

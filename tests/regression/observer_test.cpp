@@ -1,0 +1,70 @@
+// Observers, and operators that switch between robots, in virtual time.
+
+#include "regression/simulation_report.h"
+
+namespace mpdgram::simulator {
+namespace {
+
+constexpr std::string_view kFleet = R"(duration_s = 7
+warmup_s = 1
+robots = 3
+gateways = 3
+gateway_workers = 2
+path = [{name = "lte", delay_ms = 20, rate_mbps = 10}]
+traffic = [{direction = "down", peer = "operator", priority = "high", rate_pps = 50, size_bytes = 100},
+           {peer = "operator", rate_pps = 120, burst = 4, size_bytes = 1000}])";
+constexpr std::string_view kRollingRestart = R"(
+event = [{at_s = 2, until_s = 3.9, gateway = 0, action = "drain"}, {at_s = 4, gateway = 1, action = "drain"},
+         {at_s = 4, gateway = 2, action = "drain"}])";
+constexpr std::string_view kDrivers = R"(
+[[operator]]
+name = "driver"
+robots = [0, 3]
+delay_ms = 15)";
+constexpr std::string_view kObserver = R"(
+[[operator]]
+name = "observer"
+robots = [0, 3]
+observer = true
+delay_ms = [5, 25])";
+
+TEST(ObserverTest, LosesNothingInPlannedMoves) {
+  for (const std::string_view drivers : {kDrivers, std::string_view{}}) {
+    const Report report = simulate_parts({kFleet, kRollingRestart, drivers, kObserver});
+    EXPECT_GE(report.get_number("/takeovers/planned_moves"), 3);
+    EXPECT_EQ(report.get_number("/takeovers/unplanned_resets"), 0);
+    EXPECT_GT(report.get_number("/takeovers/observed/offered"), drivers.empty() ? 2000 : 3000);
+    EXPECT_EQ(report.get_number("/takeovers/observed/on_time_ratio"), 1);
+  }
+}
+
+TEST(ObserverTest, FollowsFailoverOfUndrivenRobots) {
+  const Report report = simulate_parts({kFleet, R"(
+event = [{at_s = 2, gateway = 0, action = "kill"}, {at_s = 4, gateway = 1, action = "kill"}])",
+                                        kObserver});
+  EXPECT_GT(report.get_number("/takeovers/unplanned_resets"), 0);
+  EXPECT_GT(report.get_number("/takeovers/observed/on_time_ratio"), 0.9);
+  EXPECT_EQ(report.get_number("/takeovers/last_second/on_time_ratio"), 1);
+}
+
+TEST(ObserverTest, SlowObserverChangesNothingForDriver) {
+  const Report alone = simulate_parts({kFleet, kDrivers});
+  const Report observed = simulate_parts({kFleet, kDrivers, kObserver, "rate_mbps = 0.3"});
+  EXPECT_LT(observed.get_number("/takeovers/observed/on_time_ratio"), 0.5);
+  for (const std::string flow : {"/takeovers/commands/", "/takeovers/uplink/"}) {
+    EXPECT_EQ(observed.get_number(flow + "on_time_ratio"), 1);
+    EXPECT_NEAR(observed.get_number(flow + "latency_ms/p99"),
+                alone.get_number(flow + "latency_ms/p99"), 1);
+  }
+}
+
+TEST(ObserverTest, OperatorSwitchesBetweenObservedRobots) {
+  const Report report =
+      simulate_parts({kFleet, kDrivers, "switch_s = 0.5\nswitch_until_s = 4\nobserve = true"});
+  EXPECT_EQ(report.get_number("/takeovers/grants"), 9);
+  EXPECT_EQ(report.get_number("/takeovers/uplink/on_time_ratio"), 1);
+  EXPECT_EQ(report.get_number("/takeovers/last_second/on_time_ratio"), 1);
+}
+
+}  // namespace
+}  // namespace mpdgram::simulator
