@@ -1,12 +1,13 @@
 """A small history of a correct system, which exercises every check of tools/promise_check."""
 
 import itertools
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from tools.promise_check import log_reader, records
 from tools.promise_check.history import History, Stream, is_operator
 from tools.promise_check.plan import (EXEMPT_CHANNEL, LEASED_ROBOT, MESSAGE_CHANNEL, NODES,
-                                      SUPERVISOR, ApplicationKind, Plan)
+                                      SUPERVISOR, SWITCHED_ROBOTS, ApplicationKind, Plan)
 
 # The phases start at 20 s (restarts), 40 s (crashes), 50 s (faults), 80 s (recovery) and 111 s.
 PLAN = Plan(seed=3, start_time=0.0, fault_phase_s=30.0)
@@ -37,8 +38,8 @@ class HistoryBuilder:
     """Each node has one application, whose launch identifier is the node's index."""
 
     def __init__(self) -> None:
-        self.history = History(PLAN, [], [], [], [], [], [], [], [], [], [], [], [], set(), set(),
-                               set(), SHUTDOWN_TIME)
+        self.history = History(PLAN, [], [], [], [], [], [], [], [], [], [], [], [], [], [], set(),
+                               set(), set(), SHUTDOWN_TIME)
         self._epochs = itertools.count(100)
         self._payload_ids = itertools.count(1000)
         self._launch_ids = itertools.count(1000)
@@ -57,6 +58,10 @@ class HistoryBuilder:
     def add_lease_event(self, robot: str, holder: str, time: float) -> None:
         self.history.lease_events.append(
             records.LeaseEvent(robot, robot, NODES[robot].index, holder, time - 0.01, time))
+
+    def add_call(self, node: str, action: str, robot: str, time: float) -> None:
+        self.history.access_calls.append(
+            records.AccessCall(node, action, robot, True, time - 0.01, time))
 
     def add_connection(self, robot: str, gateway: str, time: float) -> Connection:
         connection = Connection(robot, gateway, next(self._epochs))
@@ -82,8 +87,8 @@ class HistoryBuilder:
 
     def add_datagram(self, connection: Connection, sender: str, time: float, channel: int = 1,
                      size: int = 600, is_lost: bool = False, is_acknowledged: bool = True,
-                     operator: str | None = None) -> None:
-        """`operator` gets a relayed copy of the robot's datagram."""
+                     subscribers: Sequence[str] = ()) -> None:
+        """The operators in `subscribers` get a relayed copy."""
         history, offer = self.history, self.add_offer(connection, sender, time, channel, size)
         is_uplink = sender == connection.robot
         transmitter, receiver = ((connection.robot, connection.gateway) if is_uplink
@@ -91,7 +96,7 @@ class HistoryBuilder:
         sequence, arrival_time = next(connection.sequences[is_uplink]), time + TRANSIT_S
         history.packets.append(records.DataPacket(
             connection.epoch, is_uplink, sequence, 0, size, False, None, True, time))
-        for node in filter(None, (receiver, operator)):
+        for node in receiver, *subscribers:
             position = (node, connection.robot, connection.epoch, sequence)
             if is_lost:
                 history.gaps.append(records.Gap(*position, arrival_time))
@@ -130,14 +135,15 @@ class HistoryBuilder:
                                   is_acknowledged=index % 10 != 5)
 
     def add_takeover(self, connection: Connection, operator: str, start_time: float,
-                     end_time: float) -> None:
-        self.add_event(connection, operator, "connected", start_time)
+                     end_time: float, observers: Sequence[str] = ()) -> None:
+        for node in operator, *observers:
+            self.add_event(connection, node, "connected", start_time)
         for index, time in enumerate(list_times(start_time, end_time - 0.5, 10)):
             has_faults = time > PLAN.fault_start_time
             self.add_datagram(connection, operator, time, COMMAND_CHANNEL,
                               is_lost=has_faults and index == 3, is_acknowledged=index != 5)
             self.add_datagram(connection, connection.robot, time, size=600 + index,
-                              operator=operator)
+                              subscribers=[operator, *observers])
             if index == 20:
                 self.add_datagram(connection, connection.gateway, time + 0.05, EXEMPT_CHANNEL)
 
@@ -171,23 +177,42 @@ def add_leased_robot(builder: HistoryBuilder) -> Connection:
     builder.add_exit("operator-1", None, 1, 98.1)
     builder.add_takeover(first, SUPERVISOR, 98, 102)
     builder.add_exit(LEASED_ROBOT, "SIGKILL", -9, 102)
+    builder.add_event(first, SUPERVISOR, "reset", 102.1)
     builder.add_event(first, "gateway-2", "reset", 102.1)
     second = builder.add_connection(LEASED_ROBOT, "gateway-2", 102.1)
     builder.add_takeover(second, SUPERVISOR, 102.2, 108)
     builder.history.faults.append(records.AppliedFault(SUPERVISOR, "TERMINATE", 108, 111))
+    builder.add_event(second, SUPERVISOR, "reset", 108.1)
     builder.add_takeover(second, "operator-1", 109, 111)
     builder.add_event(second, "operator-1", "reset", 112)
     return second
 
 
-def add_switched_robot(builder: HistoryBuilder) -> Connection:
-    """A gateway's application commands the robot until its first lease."""
-    connection = builder.add_connection("switched-0", "gateway-3", 1)
-    builder.add_datagram(connection, "gateway-3", 86.8, COMMAND_CHANNEL)
-    builder.add_lease_event("switched-0", "station-1", 87)
-    builder.add_takeover(connection, "station-1", 87, 90)
-    builder.add_lease_event("switched-0", "", 90)
-    return connection
+def add_switched_robots(builder: HistoryBuilder) -> list[Connection]:
+    """Both are observed while station-1 switches between them. station-2 preempts it there."""
+    first, second = (builder.add_connection(robot, gateway, 1)
+                     for robot, gateway in zip(SWITCHED_ROBOTS, ("gateway-3", "gateway-4")))
+    for station, connection, start_time, end_time, observer in (
+            ("station-0", first, 1.5, 3.5, ""), ("station-1", first, 87, 90, "observer-0"),
+            ("station-1", second, 90, 92, "observer-1"), ("station-2", second, 92, 94, "")):
+        if station != "station-2":  # A gateway's application commands a robot without a lease.
+            builder.add_datagram(connection, connection.gateway, start_time - 0.2, COMMAND_CHANNEL)
+        builder.add_call(station, "acquire", connection.robot, start_time - 0.1)
+        if observer:
+            builder.add_call(observer, "observe", connection.robot, start_time)
+            builder.add_call(observer, "unobserve", connection.robot, end_time)
+        builder.add_takeover(connection, station, start_time, end_time, [observer] * bool(observer))
+        for node in filter(None, (station, observer)):
+            builder.add_event(connection, node, "reset", end_time)
+        if station != "station-1":
+            builder.add_call(station, "release", "", end_time - 0.1)
+        if connection is first:
+            builder.add_lease_event(first.robot, station, start_time)
+            builder.add_lease_event(first.robot, "", end_time)
+    builder.history.link_reports.extend(
+        records.LinkReport("station-0", first.robot, ["path-2"] * (time < 5.3), time)
+        for time in list_times(4.7, 7, 2))
+    return [first, second]
 
 
 def build_history() -> History:
@@ -201,7 +226,7 @@ def build_history() -> History:
     for connection in connections:
         builder.add_traffic(connection, 87, 88)
         builder.add_datagram(connection, connection.robot, 110.9, is_lost=True)
-    for connection in *connections, add_leased_robot(builder), add_switched_robot(builder):
+    for connection in *connections, add_leased_robot(builder), *add_switched_robots(builder):
         builder.add_resets(connection, SHUTDOWN_TIME + 0.1)
     for node in NODES:
         builder.add_exit(node, "SIGTERM", 0, SHUTDOWN_TIME + 0.2)

@@ -9,11 +9,11 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
-from . import (control_checks, delivery_checks, move_checks, outcome_checks, receipt_checks,
-               relay_checks, timing_checks)
-from .history import History, is_operator
+from . import (access_checks, control_checks, delivery_checks, move_checks, outcome_checks,
+               receipt_checks, relay_checks, timing_checks)
+from .history import History, is_observer, is_operator
 from .log_reader import DELIVERED, FORWARDED, RelayedDatagram
-from .plan import LEASED_ROBOT, SUPERVISOR
+from .plan import LEASED_ROBOT, STOPPED_OBSERVER, SUPERVISOR, SWITCHED_ROBOTS
 
 Mutation = Callable[[History], History]
 MAX_LEASE_MESSAGE_SIZE = 500
@@ -95,6 +95,13 @@ def end_leases_early(history: History) -> History:
         for event in history.lease_events])
 
 
+def advance_access_calls(history: History) -> History:
+    """Let each switch and release take effect a second too late."""
+    return replace(history, access_calls=[
+        call._replace(start_time=call.start_time - 1, end_time=call.end_time - 1)
+        for call in history.access_calls])
+
+
 def lose_relayed_datagrams_silently(history: History) -> History:
     return replace(history, gaps=[], deliveries=[
         delivery for delivery in history.deliveries if delivery.sequence % 20 != 0])
@@ -152,6 +159,15 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
         remove_records("deliveries", lambda delivery: delivery.sender.startswith("gateway")),
     control_checks.check_planned_move_flag:
         change_field("events", "is_planned_move", lambda _: True),
+    access_checks.check_command_reaches_requested_robot: advance_access_calls,
+    access_checks.check_observer_never_commands:
+        change_field("offers", "node", lambda _: STOPPED_OBSERVER),
+    access_checks.check_observer_reads_requested_robots:
+        remove_records("access_calls", lambda call: call.robot == SWITCHED_ROBOTS[1]),
+    access_checks.check_observer_confirms_nothing:
+        remove_records("deliveries", lambda delivery: not is_observer(delivery.node)),
+    access_checks.check_access_progress:
+        remove_records("deliveries", lambda delivery: delivery.node == STOPPED_OBSERVER),
     relay_checks.check_relayed_losses_have_gaps: lose_relayed_datagrams_silently,
     relay_checks.check_operator_sequence_is_complete: lose_relayed_datagrams_silently,
     relay_checks.check_relayed_batch_flags:
@@ -160,6 +176,8 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
         entry._replace(result="gap") for entry in history.command_entries}),
     relay_checks.check_reconciled_commands: deny_delivered_commands,
     relay_checks.check_reconciled_relayed_datagrams: deny_relayed_datagrams,
+    relay_checks.check_operator_resets:
+        remove_records("events", lambda event: event.kind == "reset"),
     relay_checks.check_operator_event_order:
         change_field("outcomes", "epoch", lambda outcome: outcome.epoch - 1),
     outcome_checks.check_one_outcome: remove_records("outcomes", lambda item: item.sequence == 0),
@@ -206,6 +224,10 @@ TIMING_CHECKS: dict[Callable[[History], timing_checks.Measurement], Mutation] = 
     move_checks.measure_failover_delay_s:
         remove_records("deliveries", lambda delivery: delivery.sequence < 200),
     move_checks.measure_final_robots_per_gateway: move_robots_to_one_gateway,
+    access_checks.measure_command_misses_in_switches:
+        remove_records("deliveries", lambda delivery: delivery.sequence % 10 == 0),
+    access_checks.measure_dead_path_report_delay_s:
+        change_field("link_reports", "time", lambda report: report.time + 1, step=1),
     timing_checks.measure_reset_delay_s: delay_resets,
     timing_checks.measure_outcome_delay_s:
         change_field("outcomes", "time", lambda outcome: outcome.time + 5),

@@ -4,11 +4,15 @@ import math
 import select
 import socket
 import struct
+import threading
 import time
 import zlib
 from collections import Counter, defaultdict
 
+import mpdgram
+
 from . import records
+from .access_requester import AccessRequester
 from .plan import CHANNELS, GATEWAY_NAMES, Address, ApplicationKind, Node, Plan, Role
 from .workload import Batch, Workload, get_payload_id
 
@@ -47,6 +51,8 @@ class ChannelApplication:
 
     def run_loop(self) -> None:
         """Run until an empty datagram arrives, which follows everything that the daemon sent."""
+        if self._node.is_long_lived():
+            threading.Thread(target=self._request_access, daemon=True).start()
         while True:
             if select.select([self._socket], [], [], POLL_INTERVAL_S)[0]:
                 call_time = time.time()
@@ -67,6 +73,19 @@ class ChannelApplication:
             for batch in self._workload.poll_batches(robots):
                 self._send_batch(batch)
 
+    def _request_access(self) -> None:
+        """Switch between robots as another program would, while the main thread keeps sending."""
+        requester = AccessRequester(self._plan, self._node, self._launch_id,
+                                    records.Recorder(f"requester-{self._launch_id:06}"))
+        with mpdgram.open_client(mpdgram.ClientConfig(
+                socket_path=f"state/{self._node.name}/client.sock",
+                allows_absent_daemon=True)) as client:
+            while time.time() < self._plan.traffic_end_time:
+                client.process(POLL_INTERVAL_S)
+                while client.poll_event():
+                    pass
+                requester.make_due_call(client)
+
     def _send_batch(self, batch: Batch) -> None:
         for payload in batch.payloads:
             self._socket.sendto(payload, self._destinations[batch.robot][batch.channel])
@@ -85,7 +104,7 @@ class ChannelApplication:
             robot = peer
             self._destinations.setdefault(robot, {})[channel] = source
         else:
-            robot = self._node.get_robot_name()
+            robot = self._node.get_robot_name() or peer
         # One thread serves a robot, so it checked this deadline after its previous send call.
         # The segments of one call have one timestamp.
         earliest_time, latest_time = self._latest_send_times.get(robot, (0.0, 0.0))

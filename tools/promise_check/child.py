@@ -9,10 +9,11 @@ from .client_application import ClientApplication
 from .library_application import LibraryApplication
 from .plan import NODES
 from .relay import Relay
+from .station_application import StationApplication
 
 PROGRAMS: dict[str, type[ChannelApplication | LibraryApplication | Relay]] = {
     "channel": ChannelApplication, "client": ClientApplication, "library": LibraryApplication,
-    "relay": Relay}
+    "relay": Relay, "station": StationApplication}
 
 if __name__ == "__main__":
     kind, node_name, launch_id = sys.argv[1:]

@@ -3,6 +3,7 @@
 import signal
 import threading
 import time
+from typing import Any
 
 import mpdgram
 
@@ -12,6 +13,8 @@ from .records import LeaseEvent
 
 
 class ClientApplication(LibraryApplication):
+    _endpoint: mpdgram.Client
+
     def __init__(self, plan: Plan, node: Node, launch_id: int) -> None:
         super().__init__(plan, node, launch_id)
         self._kill_request = threading.Event()
@@ -22,13 +25,19 @@ class ClientApplication(LibraryApplication):
             self._recorder.write_record(LeaseEvent(
                 self._node.name, self._node.name, self._launch_id, "", time.time(), time.time()))
         return mpdgram.open_client(mpdgram.ClientConfig(
-            socket_path=f"state/{self._node.name}/client.sock", channels=list(CHANNELS),
-            allows_absent_daemon=True))
+            socket_path=f"state/{self._node.name}/client.sock", allows_absent_daemon=True,
+            channels=[*CHANNELS, *self._list_command_channels()]))
+
+    def _list_command_channels(self) -> list[int]:
+        return []
 
     def _get_names(self, peer: int) -> tuple[str, str]:
         name = self._endpoint.get_peer(peer).name
-        robot = name if self._node.role == Role.GATEWAY else self._node.get_robot_name()
+        robot = self._node.name if self._node.role == Role.ROBOT else name
         return robot, GATEWAY_NAMES.get(name, name)
+
+    def _get_send_options(self, robot: str) -> dict[str, Any]:
+        return {"peer": self._endpoint.find_peer(robot)} if self._node.role == Role.GATEWAY else {}
 
     def _read_datagram(self) -> bool:
         # An external SIGKILL could fall between a receive call and its record.

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from itertools import groupby, pairwise
 
 from .history import History, is_operator, is_supervisor
-from .plan import EXEMPT_CHANNEL, LEASE_DURATION_S, NODES
+from .plan import EXEMPT_CHANNEL, LEASE_DURATION_S, NODES, Role, list_nodes
 from .records import Delivery
 
 REQUEST_INTERVAL_S = 0.1
@@ -39,10 +39,15 @@ def was_renewed(history: History, run: Run, time: float) -> bool:
 def can_have_been_released(history: History, run: Run, time: float) -> bool:
     """Return whether the sender of `run`, or a supervisor after it, can have released by `time`."""
     last = run[-1]
-    return any(fault.kind == "TERMINATE" and NODES[fault.node].robot_argument == last.robot
-               and (fault.node == last.sender or is_supervisor(fault.node))
-               and last.time - LEASE_DURATION_S < fault.start_time < time
-               for fault in history.faults)
+    releases = [(fault.node, fault.start_time) for fault in history.faults
+                if fault.kind == "TERMINATE" and NODES[fault.node].robot_argument == last.robot]
+    releases += [(node.name, request.cancel_time) for node in list_nodes(Role.OPERATOR)
+                 for request in history.requests[node.name, "acquire", last.robot]
+                 if request.end_time >= history.get_offer_time(last) - LEASE_DURATION_S * (
+                     node.name != last.sender)]
+    return any((node == last.sender or is_supervisor(node)) and start_time < time
+               and (NODES[node].is_long_lived() or last.time - LEASE_DURATION_S < start_time)
+               for node, start_time in releases)
 
 
 def check_lease_is_exclusive(history: History) -> Iterator[str]:
@@ -62,7 +67,21 @@ def check_lease_is_exclusive(history: History) -> Iterator[str]:
 
 def can_be_new_takeover(history: History, previous: Delivery, command: Delivery) -> bool:
     """Return whether the sender of two commands can have requested the lease between them."""
-    return history.find_exit(command.sender, history.get_offer_time(previous)).time <= command.time
+    start_time = history.get_offer_time(previous)
+    if NODES[command.sender].is_long_lived():
+        return any(start_time <= request.call_end_time and request.start_time <= command.time
+                   for request in history.requests[command.sender, "acquire", command.robot])
+    return history.find_exit(command.sender, start_time).time <= command.time
+
+
+def can_be_same_takeover(history: History, previous: Delivery, command: Delivery) -> bool:
+    start_time, end_time = history.get_send_end_time(previous), history.get_offer_time(command)
+    if NODES[command.sender].is_long_lived():
+        return previous.sender == command.sender and any(
+            request.start_time <= start_time and end_time <= request.end_time
+            for request in history.requests[command.sender, "acquire", command.robot])
+    return (previous.sender == command.sender
+            and end_time <= history.find_exit(command.sender, start_time).time)
 
 
 def check_preemption_is_final(history: History) -> Iterator[str]:
@@ -86,8 +105,7 @@ def check_nothing_precedes_grant(history: History) -> Iterator[str]:
             if is_operator(previous_run[0].sender):
                 last_command = previous_run[-1]
             operator = run[0].sender
-            is_renewal = (last_command and last_command.sender == operator
-                          and not can_be_new_takeover(history, last_command, run[0]))
+            is_renewal = last_command and can_be_same_takeover(history, last_command, run[-1])
             if (is_operator(operator) and NODES[operator].has_udp_channels()
                     and not is_supervisor(operator) and not is_renewal):
                 min_grant_time = history.get_offer_time(previous_run[-1])

@@ -5,8 +5,8 @@ import subprocess
 from pathlib import Path
 
 from .gateway_list import AUTHORITY_PATH, LIST_PATH
-from .plan import (CHANNELS, EXEMPT_CHANNEL, NODES, PATH_COUNT, ApplicationKind, Node, Role,
-                   format_address, list_gateways, list_nodes)
+from .plan import (CHANNELS, COMMAND_CHANNEL_OFFSET, EXEMPT_CHANNEL, NODES, PATH_COUNT,
+                   ApplicationKind, Node, Role, format_address, list_gateways, list_nodes)
 
 
 def create_keys(binary: Path) -> None:
@@ -39,6 +39,8 @@ def make_daemon_arguments(node: Node, kind: ApplicationKind) -> list[str]:
         return [*arguments, f"--listen={format_address(node.get_listen_address())}",
                 "--robots=robots.txt", "--operators=operators.txt", f"--gateways={LIST_PATH}",
                 f"--workers={min(node.index - 1, 2)}"]
+    if node.is_long_lived():
+        arguments.append(f"--command-channel-offset={COMMAND_CHANNEL_OFFSET}")
     if node.robot_argument:
         arguments[1:1] = [node.robot_argument, "--timeout-s=86400"]
     return [*arguments, f"--config={write_path_config(node)}"]

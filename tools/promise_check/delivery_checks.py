@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import replace
 
-from .history import History, Position, get_incoming_stream, has_takeovers, is_operator
+from .history import History, Position, get_incoming_stream, has_takeovers, is_observer, is_operator
 from .plan import CHANNELS, GATEWAY_NAMES, NODES, ApplicationKind, Role, list_nodes
 from .records import Delivery, Gap
 from .workload import MAX_UDP_PAYLOAD_SIZE
@@ -44,7 +44,7 @@ def check_sender_and_recipient(history: History) -> Iterator[str]:
         # The one peer of a robot's client is the current gateway, which need not be the sender.
         is_robot_client = delivery.node == delivery.robot and NODES[delivery.node].has_client
         senders = [delivery.sender, *(GATEWAY_NAMES.values() if is_robot_client else ())]
-        if offer and (offer.node not in senders or offer.robot != delivery.robot):
+        if offer and (offer.node not in senders or offer.robot not in ("", delivery.robot)):
             yield f"{offer} arrived as {delivery}"
 
 
@@ -165,7 +165,7 @@ def check_delivered_was_transmitted(history: History) -> Iterator[str]:
 def find_idle_flows(deliveries: Iterable[Delivery]) -> dict[tuple[str, Role, Role], bool]:
     """Return whether each robot's flow to and from its peers' role lacks a delivery."""
     active_flows = {(delivery.robot, NODES[delivery.sender].role, NODES[delivery.node].role)
-                    for delivery in deliveries}
+                    for delivery in deliveries if not is_observer(delivery.node)}
     flows = []
     for robot in list_nodes(Role.ROBOT):
         peer_role = Role.OPERATOR if robot.is_drivable else Role.GATEWAY

@@ -4,16 +4,19 @@ import json
 import math
 import subprocess
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from . import log_reader, records
-from .plan import NODES, Permission, Plan, Role
+from .plan import COMMAND_CHANNEL_OFFSET, NODES, Permission, Plan, Role
 
 # Commands count from a random 52-bit number, and the datagrams of a connection from 0.
 MIN_COMMAND_SEQUENCE = 1 << 24
+# Twice the time for which a gateway serves an observer that was paused before it could stop.
+OBSERVATION_TIMEOUT_S = 6.0
 
 
 class Stream(NamedTuple):
@@ -22,6 +25,15 @@ class Stream(NamedTuple):
     robot: str
     epoch: int
     is_uplink: bool
+
+
+class Request(NamedTuple):
+    """Bounds on the time during which a long-lived operator had a call's lease or observation."""
+
+    start_time: float
+    call_end_time: float
+    cancel_time: float  # The start of the first call or SIGTERM that can have ended it.
+    end_time: float
 
 
 Position = tuple[Stream, int]
@@ -46,6 +58,16 @@ def is_supervisor(node: str) -> bool:
     return NODES[node].permission == Permission.SUPERVISOR
 
 
+def is_observer(node: str) -> bool:
+    return NODES[node].permission == Permission.OBSERVER
+
+
+def can_cancel(call: records.AccessCall, earlier_call: records.AccessCall) -> bool:
+    if earlier_call.action == "observe":
+        return call.action == "unobserve" and call.robot == earlier_call.robot
+    return call.action in ("acquire", "release") and call.robot != earlier_call.robot
+
+
 def has_takeovers(node: str) -> bool:
     """Its lease messages use sequence numbers that no application sees. `node` may be a key."""
     return node not in NODES or NODES[node].has_takeovers()
@@ -68,6 +90,8 @@ class History:
     outcomes: list[records.Outcome]
     events: list[records.ConnectionEvent]
     lease_events: list[records.LeaseEvent]
+    access_calls: list[records.AccessCall]
+    link_reports: list[records.LinkReport]
     packets: list[records.DataPacket]
     faults: list[records.AppliedFault]
     discards: list[records.Discard]
@@ -128,10 +152,31 @@ class History:
 
     @cached_property
     def deliveries_by_payload(self) -> dict[int, list[records.Delivery]]:
+        """Omits what was only observed, which must decide no outcome."""
         deliveries = defaultdict(list)
         for delivery in self.deliveries:
-            deliveries[delivery.payload_id].append(delivery)
+            if not self.is_observed(delivery):
+                deliveries[delivery.payload_id].append(delivery)
         return dict(deliveries)
+
+    @cached_property
+    def requests(self) -> dict[tuple[str, str, str], list[Request]]:
+        """By node, action ("acquire" or "observe") and robot."""
+        requests = defaultdict(list)
+        for call in self.access_calls:
+            if call.action in ("acquire", "observe"):
+                cancellations = [
+                    other for other in self.access_calls if other.node == call.node
+                    and other.start_time > call.start_time and can_cancel(other, call)]
+                terminations = [fault for fault in self.faults if fault.node == call.node
+                                and fault.kind == "TERMINATE" and fault.end_time > call.start_time]
+                requests[call.node, call.action, call.robot].append(Request(
+                    call.start_time, call.end_time,
+                    min([math.inf, *(other.start_time for other in cancellations),
+                         *(fault.start_time for fault in terminations)]),
+                    min([self.find_exit(call.node, call.end_time).time,
+                         *(other.end_time for other in cancellations if other.is_accepted)])))
+        return requests
 
     @cached_property
     def connections(self) -> set[log_reader.LoggedConnection]:
@@ -171,6 +216,19 @@ class History:
         """Return the positions that the receivers logged with the record type `kind`."""
         return self._logged_positions_by_kind[kind]
 
+    def is_observed(self, delivery: records.Delivery) -> bool:
+        """Return whether `delivery` is certainly a copy for someone who does not drive."""
+        if not is_operator(delivery.node) or not NODES[delivery.node].is_long_lived():
+            return False
+        return is_observer(delivery.node) or is_operator(delivery.sender) or not any(
+            request.start_time <= delivery.time
+            for request in self.requests[delivery.node, "acquire", delivery.robot])
+
+    def can_be_observed(self, delivery: records.Delivery) -> bool:
+        return any(request.start_time <= delivery.time
+                   and self.get_offer_time(delivery) <= request.end_time + OBSERVATION_TIMEOUT_S
+                   for request in self.requests[delivery.node, "observe", delivery.robot])
+
     def find_send_result(self, outcome: records.Outcome) -> records.SendResult | None:
         return self.results_by_send_id.get((outcome.launch_id, outcome.robot, outcome.send_id))
 
@@ -180,7 +238,9 @@ class History:
         return offer.time if offer else delivery.time
 
     def get_send_end_time(self, delivery: records.Delivery) -> float:
-        """Return an upper bound on the capture time of `delivery`."""
+        """Return a time that follows every access call that preceded the send of `delivery`."""
+        if NODES[delivery.sender].has_client:  # It has one thread, and may backdate captures.
+            return self.get_offer_time(delivery)
         result = self.results_by_payload.get(delivery.payload_id)
         return result.capture_time if result else delivery.time
 
@@ -193,6 +253,13 @@ class History:
     def has_fault(self, node: str, kind: str, start_time: float, end_time: float) -> bool:
         return any(fault.node == node and fault.kind == kind and fault.start_time <= end_time
                    and start_time <= fault.end_time for fault in self.faults)
+
+    def has_reset(self, previous: records.Delivery, delivery: records.Delivery) -> bool:
+        """Return whether an operator's application was reset or killed between two deliveries."""
+        return (previous.epoch != delivery.epoch
+                or self.has_client_kill(delivery.node, previous.time, delivery.time)
+                or any(event[:3] == delivery[:3] and event.kind == "reset"
+                       and previous.time <= event.time <= delivery.time for event in self.events))
 
     def has_client_kill(self, node: str, start_time: float, end_time: float) -> bool:
         return any(kill.node == node and start_time <= kill.time <= end_time
@@ -231,13 +298,19 @@ def add_resolutions(history: History, binary: Path) -> History:
                                         for command, rows in command_rows.items()})
 
 
-def add_command_senders(deliveries: list[records.Delivery],
-                        offers: list[records.Offer]) -> list[records.Delivery]:
-    """A robot's client has only gateways as peers, so it cannot name a command's operator."""
+def identify_commands(deliveries: list[records.Delivery],
+                      offers: list[records.Offer]) -> Iterator[records.Delivery]:
+    """Neither a robot's client nor an observer has a command's operator as its peer."""
     senders = {offer.payload_id: offer.node for offer in offers if is_operator(offer.node)}
-    return [delivery._replace(sender=senders[delivery.payload_id])
-            if delivery.payload_id in senders and NODES[delivery.node].has_client
-            and NODES[delivery.node].is_drivable else delivery for delivery in deliveries]
+    for delivery in deliveries:
+        node, sender = NODES[delivery.node], senders.get(delivery.payload_id)
+        if sender and node.has_client and node.is_drivable:
+            yield delivery._replace(sender=sender)
+        elif sender and node.is_long_lived() and delivery.channel > COMMAND_CHANNEL_OFFSET:
+            yield delivery._replace(sender=sender,
+                                    channel=delivery.channel - COMMAND_CHANNEL_OFFSET)
+        else:
+            yield delivery
 
 
 def load_history(plan: Plan) -> History:
@@ -246,8 +319,9 @@ def load_history(plan: Plan) -> History:
         groups[type(record)].append(record)
     return History(
         plan, groups[records.Offer], groups[records.SendResult],
-        add_command_senders(groups[records.Delivery], groups[records.Offer]), groups[records.Gap],
-        groups[records.Outcome], groups[records.ConnectionEvent], groups[records.LeaseEvent],
+        list(identify_commands(groups[records.Delivery], groups[records.Offer])),
+        groups[records.Gap], groups[records.Outcome], groups[records.ConnectionEvent],
+        groups[records.LeaseEvent], groups[records.AccessCall], groups[records.LinkReport],
         groups[records.DataPacket], groups[records.AppliedFault], groups[records.Discard],
         groups[records.ProcessExit], groups[records.ClientKill],
         *log_reader.read_logs(Path("state")),

@@ -123,7 +123,8 @@ class Injector:
         self._application_launch_id = next(self._launch_ids)
         build_directory = self._builds.get_application_directory(
             self._node, next(self._application_start_counts))
-        return self._start_child("client" if self._node.has_client else "channel",
+        client_kind = "station" if self._node.is_long_lived() else "client"
+        return self._start_child(client_kind if self._node.has_client else "channel",
                                  self._application_launch_id, build_directory)
 
     def _stop_application(self, application: "subprocess.Popen[bytes]") -> None:
@@ -186,8 +187,9 @@ class Injector:
         return process
 
     def _start_process(self, build_directory: Path, *command: str) -> "subprocess.Popen[bytes]":
-        # An application that checks deadlines must have the clock of its daemon.
-        shares_clock = self._node.has_client or self._application_kind == ApplicationKind.EXEC
+        # A client, and an application that checks deadlines, must have the clock of its daemon.
+        shares_clock = (self._node.has_client or self._node.is_long_lived()
+                        or self._application_kind == ApplicationKind.EXEC)
         offset_s = self._node.index * 1000 if shares_clock else self._generator.randrange(1_000_000)
         with open(f"{self._node.name}.stderr", "ab") as log:
             # The process inherits Python's ignored SIGXFSZ, so a write over the limit only fails.

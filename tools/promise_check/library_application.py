@@ -15,6 +15,7 @@ from .workload import Batch, Workload, get_payload_id
 
 POLL_INTERVAL_S = 0.004
 MAX_SLOW_READ_INTERVAL_S = 0.2
+USABLE_STATUSES = (mpdgram.PathStatus.ACTIVE, mpdgram.PathStatus.STANDBY)
 
 Endpoint = mpdgram.Robot | mpdgram.Gateway | mpdgram.Client
 
@@ -79,11 +80,7 @@ class LibraryApplication:
                 self._endpoint.start_shutdown()
             self._endpoint.process(POLL_INTERVAL_S)
             self._read_datagrams()
-            robots = sorted({robot for robot, _ in self._connections})
-            if self._node.role != Role.GATEWAY:
-                robots = [self._node.get_robot_name()]
-            for batch in self._workload.poll_batches(robots):
-                self._send_batch(batch)
+            self._send_due_batches()
             while event := self._endpoint.poll_event():
                 self._record_event(event)
             self._poll_end_time = time.time()
@@ -91,6 +88,16 @@ class LibraryApplication:
 
     def _open_endpoint(self) -> Endpoint:
         return open_endpoint(self._node, draw_policy(self._node, self._generator))
+
+    def _send_due_batches(self) -> None:
+        robots = sorted({robot for robot, _ in self._connections})
+        if self._node.role != Role.GATEWAY:
+            robots = [self._node.get_robot_name()]
+        for batch in self._workload.poll_batches(robots):
+            self._send_batch(batch)
+
+    def _get_send_options(self, robot: str) -> dict[str, Any]:
+        return {}
 
     def _get_names(self, peer: int) -> tuple[str, str]:
         """Return the names of the connection's robot and of `peer`."""
@@ -151,9 +158,8 @@ class LibraryApplication:
         if isinstance(self._endpoint, mpdgram.Gateway):
             return self._endpoint.send_batch(
                 self._endpoint.find_robot(batch.robot), batch.payloads, **options)
-        if isinstance(self._endpoint, mpdgram.Client) and self._node.role == Role.GATEWAY:
-            options["peer"] = self._endpoint.find_peer(batch.robot)
-        return self._endpoint.send_batch(batch.payloads, **options)
+        return self._endpoint.send_batch(
+            batch.payloads, **options, **self._get_send_options(batch.robot))
 
     def _record_event(self, event: mpdgram.Event) -> None:
         robot, peer = self._get_names(event.peer)
@@ -175,6 +181,9 @@ class LibraryApplication:
             self._recorder.write_record(records.LeaseEvent(
                 self._node.name, robot, self._launch_id, event.operator_name, self._poll_end_time,
                 time.time()))
+        elif isinstance(event, mpdgram.LinkQuality):
+            names = [path.name for path in event.paths if path.status in USABLE_STATUSES]
+            self._recorder.write_record(records.LinkReport(self._node.name, robot, names, now))
         elif isinstance(event, (mpdgram.Connected, mpdgram.Reset, mpdgram.Writable)):
             kind = type(event).__name__.lower()
             self._recorder.write_record(records.ConnectionEvent(

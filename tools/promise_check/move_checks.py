@@ -39,7 +39,7 @@ def measure_takeover_misses_in_rolling_restart(history: History) -> Measurement:
     plan = history.plan
     end_time = plan.crash_start_time - 0.2
     deliveries = [delivery for delivery in history.deliveries
-                  if delivery.robot == LEASED_ROBOT and NODES[delivery.node].role != Role.GATEWAY]
+                  if LEASED_ROBOT in (delivery.node, NODES[delivery.node].robot_argument)]
     senders = {delivery.sender for delivery in deliveries
                if plan.restart_start_time <= delivery.time < end_time
                and NODES[delivery.sender].role != Role.GATEWAY}
@@ -56,6 +56,7 @@ def measure_unplanned_resets_in_rolling_restart(history: History) -> Measurement
     return measure_ratio([
         not event.is_planned_move for event in history.events
         if event.kind == "reset" and NODES[event.node].role != Role.GATEWAY
+        and not NODES[event.node].is_long_lived()  # Its switches end connections too.
         and plan.restart_start_time <= event.time < plan.crash_start_time], 0)
 
 

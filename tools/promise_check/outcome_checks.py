@@ -143,7 +143,7 @@ def check_client_resets(history: History) -> Iterator[str]:
 
 def check_no_crash(history: History) -> Iterator[str]:
     for record in history.exits:
-        has_lost_lease = is_operator(record.node) and record.status == 1
+        has_lost_lease = NODES[record.node].robot_argument and record.status == 1
         is_expected = (record.signal, record.status) in (("SIGKILL", -9), ("SIGTERM", 0))
         if not is_expected and not has_lost_lease:
             yield str(record)

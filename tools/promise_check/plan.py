@@ -2,6 +2,7 @@
 
 import enum
 import itertools
+import math
 import random
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -15,7 +16,9 @@ HOST = "127.0.0.1"
 PATH_COUNT = 3
 LEASE_DURATION_S = 3.0
 LEASED_ROBOT = "leased"
+SWITCHED_ROBOTS = ("switched-0", "switched-1")
 SUPERVISOR = "supervisor"
+STOPPED_OBSERVER = "observer-0"
 EXEMPT_CHANNEL = 1
 REVOKED_GATEWAY = "gateway-4"  # In every run. Other revocations are random.
 REVOCATION_DURATION_S = 4.0
@@ -28,6 +31,7 @@ CRASH_INTERVAL_S = 2.0
 RECOVERY_PHASE_S = 31.0
 IDLE_PHASE_S = 6.0
 PATH_DEATH_OFFSETS_S = (5.0, 10.0, 15.0)
+PATH_DEATH_DURATION_S = 2.0
 ZONE_FAULT_INTERVAL_S = 8.0
 
 
@@ -38,6 +42,7 @@ class Channel(NamedTuple):
 
 
 MESSAGE_CHANNEL = 4
+COMMAND_CHANNEL_OFFSET = 16  # An observer gets the driver's commands on higher channels.
 CHANNELS = {1: Channel("high", 0.15, 1), 2: Channel("normal", 0.06, 1), 3: Channel("low", 0.15, 6),
             MESSAGE_CHANNEL: Channel("low", 1.0, 1)}
 
@@ -118,6 +123,11 @@ class Node:
     is_drivable: bool = False
     permission: Permission = Permission.DEFAULT
     robot_argument: str = ""  # Of `mpdgram operator`.
+    downlink_bits_per_second: float = math.inf  # Of each path.
+
+    def is_long_lived(self) -> bool:
+        """Return whether this is an operator daemon whose clients choose its robots."""
+        return self.role == Role.OPERATOR and not self.robot_argument
 
     def has_takeovers(self) -> bool:
         """Return whether this is an operator, or a robot that operators take over."""
@@ -138,7 +148,7 @@ class Node:
         return Path(f"{self.name}.pub").read_text()
 
     def get_robot_name(self) -> str:
-        """Return the robot whose traffic this robot or operator carries."""
+        """Return the robot whose traffic this robot or operator carries, if it has only one."""
         return self.robot_argument if self.role == Role.OPERATOR else self.name
 
     def get_listen_address(self) -> Address:
@@ -176,9 +186,16 @@ NODES = {node.name: node for node in (
     Node(18, "operator-1", Role.OPERATOR, True, 20, has_client=True, robot_argument=LEASED_ROBOT),
     Node(19, SUPERVISOR, Role.OPERATOR, True, 20, permission=Permission.SUPERVISOR,
          robot_argument=LEASED_ROBOT),
-    Node(20, "switched-0", Role.ROBOT, True, 20, has_client=True, is_drivable=True),
-    Node(21, "station-0", Role.OPERATOR, True, 20, has_client=True, robot_argument="switched-0"),
-    Node(22, "station-1", Role.OPERATOR, True, 20, robot_argument="switched-0"),
+    Node(20, SWITCHED_ROBOTS[0], Role.ROBOT, True, 20, has_client=True, is_drivable=True),
+    Node(21, SWITCHED_ROBOTS[1], Role.ROBOT, True, 20, is_drivable=True),
+    Node(22, "station-0", Role.OPERATOR, True, 30, has_client=True),
+    Node(23, "station-1", Role.OPERATOR, True, 30),
+    Node(24, "station-2", Role.OPERATOR, True, 20, has_client=True,
+         permission=Permission.SUPERVISOR),
+    Node(25, STOPPED_OBSERVER, Role.OPERATOR, True, 5, has_client=True,
+         permission=Permission.OBSERVER),
+    Node(26, "observer-1", Role.OPERATOR, True, 5, has_client=True,
+         permission=Permission.OBSERVER, downlink_bits_per_second=150e3),
 )}
 
 
@@ -262,6 +279,10 @@ class Plan:
             yield Fault(FaultKind.TERMINATE, restart_time, restart_time)
             crash_time = self.crash_start_time + node.index * CRASH_INTERVAL_S
             yield Fault(FaultKind.KILL, crash_time, crash_time + CRASH_INTERVAL_S / 2)
+        if node.name == STOPPED_OBSERVER:  # The drivers must lose nothing in this phase.
+            for kind, offset_s in (FaultKind.PAUSE_APPLICATION, 7), (FaultKind.PAUSE, 14):
+                pause_time = self.restart_start_time + offset_s
+                yield Fault(kind, pause_time, pause_time + RESTART_INTERVAL_S)
         end_time = self.fault_start_time
         if node.has_udp_channels():  # Even the shortest run has stalled applications.
             end_time += 0.5

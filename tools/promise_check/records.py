@@ -15,7 +15,7 @@ class Offer(NamedTuple):
     """Recorded before the send call, so that a kill cannot hide it."""
 
     node: str
-    robot: str
+    robot: str  # Empty for a long-lived operator's UDP application, which names none.
     payload_id: int
     channel: int
     checksum: int
@@ -110,6 +110,26 @@ class LeaseEvent(NamedTuple):
     time: float
 
 
+class AccessCall(NamedTuple):
+    """`action` is "acquire", "release", "observe" or "unobserve". A failed call may take effect."""
+
+    node: str
+    action: str
+    robot: str  # Empty for "release".
+    is_accepted: bool
+    start_time: float
+    end_time: float
+
+
+class LinkReport(NamedTuple):
+    """A LinkQuality event. `usable_paths` has the names of the active and standby paths."""
+
+    node: str
+    robot: str
+    usable_paths: list[str]
+    time: float
+
+
 class DataPacket(NamedTuple):
     """A packet with the bytes of a datagram from `offset` to `end`, as it entered a relay."""
 
@@ -155,7 +175,8 @@ class Shutdown(NamedTuple):
 
 
 Record = (Offer | SendResult | Delivery | Gap | Outcome | ConnectionEvent | LeaseEvent
-          | DataPacket | AppliedFault | Discard | ProcessExit | ClientKill | Shutdown)
+          | AccessCall | LinkReport | DataPacket | AppliedFault
+          | Discard | ProcessExit | ClientKill | Shutdown)
 
 
 class Recorder:

@@ -7,15 +7,15 @@ import socket
 import time
 from dataclasses import dataclass, replace
 
-from .plan import (HOST, PATH_COUNT, PATH_DEATH_OFFSETS_S, Address, FaultKind, Node, Plan,
-                   list_gateways)
+from .plan import (HOST, PATH_COUNT, PATH_DEATH_DURATION_S, PATH_DEATH_OFFSETS_S, Address,
+                   FaultKind, Node, Plan, list_gateways)
 from .records import DataPacket, Recorder
 from .workload import PLAINTEXT_MARKER
 
-PATH_DEATH_DURATION_S = 2
 # The last datagrams are lost, so only the sender's progress reports can reveal their gap.
 TAIL_LOSS_DURATION_S = 0.3
 MAX_REPLAY_DELAY_S = 8
+MAX_QUEUE_DELAY_S = 0.2
 ZONE_LOSS_RATIO = 0.08
 
 DCCP_DATA_TYPE = 2
@@ -90,6 +90,7 @@ class Relay:
         self._healthy_links = {(index, is_uplink): LinkState(delay_s=0.015 - 0.005 * index)
                                for index in range(PATH_COUNT) for is_uplink in (True, False)}
         self._faulty_links = dict(self._healthy_links)
+        self._downlink_idle_times = [0.0] * PATH_COUNT
         self._next_change_time = plan.fault_start_time
         self._queue: list[tuple[float, int, socket.socket, bytes, Address]] = []
         self._packet_indices = itertools.count()
@@ -156,6 +157,13 @@ class Relay:
             self._forward_packet(
                 packet, link, route.gateway_sockets, route.gateway.get_listen_address())
         elif route.robot_address:
+            queue_delay_s = max(0, self._downlink_idle_times[route.path_index] - now)
+            if queue_delay_s > MAX_QUEUE_DELAY_S:
+                return
+            queue_delay_s += 8 * len(packet) / self._node.downlink_bits_per_second
+            self._downlink_idle_times[route.path_index] = now + queue_delay_s
+            if queue_delay_s:
+                link = replace(link, delay_s=link.delay_s + queue_delay_s)
             self._forward_packet(packet, link, [route.robot_socket], route.robot_address)
 
     def _forward_packet(self, packet: bytes, link: LinkState, sockets: list[socket.socket],

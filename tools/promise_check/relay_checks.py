@@ -74,7 +74,7 @@ def is_interrupted(history: History, loss: Loss) -> bool:
     if is_operator(successor.sender) and can_be_new_takeover(history, previous, successor):
         return True
     if is_operator(successor.node):
-        return previous.epoch != successor.epoch
+        return history.has_reset(previous, successor)
     return any(event.node == successor.node and event.kind == "reset"
                and previous.epoch <= event.epoch < successor.epoch and not event.is_planned_move
                for event in history.events)
@@ -111,7 +111,7 @@ def check_operator_sequence_is_complete(history: History) -> Iterator[str]:
             missing = [sequence for sequence in range(previous.sequence, delivery.sequence)
                        if (*connection, sequence) not in positions]
             if (missing and not can_have_missed_expiry(history, delivery)
-                    and not history.has_client_kill(delivery.node, previous.time, delivery.time)):
+                    and not history.has_reset(previous, delivery)):
                 yield f"{missing} before {delivery} are neither delivered nor in a gap"
 
 
@@ -128,7 +128,8 @@ def is_resolution_true(history: History, payload_id: int, resolution: str | None
         return was_read_in_time(history, payload_id)
     if resolution == "forwarded":
         return was_forwarded_in_time(history, payload_id)
-    return resolution != "not_delivered" or payload_id not in history.deliveries_by_payload
+    return resolution != "not_delivered" or all(
+        map(history.can_be_observed, history.deliveries_by_payload.get(payload_id, ())))
 
 
 def check_command_log_is_accurate(history: History) -> Iterator[str]:
@@ -198,22 +199,42 @@ def check_reconciled_relayed_datagrams(history: History) -> Iterator[str]:
                 yield f"{stream}: {packet.sequence} is falsely resolved as {resolution}"
 
 
+def check_operator_resets(history: History) -> Iterator[str]:
+    """At an operator's UDP application, each connection ends with a reset, or with a SIGKILL."""
+    records: list[ConnectionEvent | Delivery] = [*history.events, *history.deliveries]
+    open_connections: dict[tuple[str, str], ConnectionEvent] = {}
+    for record in sorted((record for record in records if is_operator(record.node)
+                          and not NODES[record.node].has_client), key=lambda record: record.time):
+        start = open_connections.get(record[:2])
+        if isinstance(record, ConnectionEvent) and record.kind == "connected":
+            process_exit = history.find_exit(record.node, start.time if start else 0)
+            if start and (process_exit.signal != "SIGKILL" or process_exit.time > record.time):
+                yield f"{start} has no reset"
+            open_connections[record[:2]] = record
+        elif not start or start.epoch != record.epoch:
+            yield f"{record} is outside its connection"
+        elif isinstance(record, ConnectionEvent):
+            del open_connections[record[:2]]
+    yield from (f"{start} has no reset" for start in open_connections.values()
+                if history.find_exit(start.node, start.time).signal != "SIGKILL")
+
+
 def check_operator_event_order(history: History) -> Iterator[str]:
     """An operator's client gets each event between the start and the reset of its connection."""
     records: list[ConnectionEvent | Gap | Outcome] = [
         *history.events, *history.gaps, *history.outcomes]
-    open_epochs: dict[str, set[int]] = defaultdict(set)
-    latest_epochs: dict[str, int] = {}
+    open_epochs: dict[tuple[str, str], set[int]] = defaultdict(set)
+    latest_epochs: dict[tuple[str, str], int] = {}
     for record in sorted((record for record in records if record.epoch != 0
                           and is_operator(record.node) and NODES[record.node].has_client),
                          key=lambda record: record.time):
-        epochs = open_epochs[record.node]
+        epochs = open_epochs[record.node, record.robot]
         if isinstance(record, ConnectionEvent) and record.kind == "connected":
             epochs.add(record.epoch)
-            latest_epochs[record.node] = record.epoch
+            latest_epochs[record.node, record.robot] = record.epoch
         elif record.epoch not in epochs:
             yield f"{record} is outside its connection"
         elif isinstance(record, ConnectionEvent) and record.kind == "reset":
-            if record.is_planned_move and record.epoch >= latest_epochs[record.node]:
+            if record.is_planned_move and record.epoch >= latest_epochs[record.node, record.robot]:
                 yield f"{record} follows no newer connection"
             epochs.remove(record.epoch)

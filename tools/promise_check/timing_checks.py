@@ -39,7 +39,7 @@ def has_fast_feedback(node: Node) -> bool:
 
 def measure_misses(history: History, is_selected: Callable[[float], bool]) -> Measurement:
     """Cover the uplink datagrams with default settings whose offset in the run `is_selected`."""
-    delivered_ids = {delivery.payload_id for delivery in history.deliveries}
+    delivered_ids = history.deliveries_by_payload.keys()
     misses = []
     for result in history.send_results:
         offer = history.offers_by_payload[result.payload_id]
