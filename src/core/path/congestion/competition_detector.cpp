@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kMaxCompetitionRtt = kDefaultLifetime - 7ms;
 /// Senders that yield bring their queue below the target sooner.
 constexpr Duration kMinReductionPeriod = 2s;
-constexpr Duration kMinAbandonedPeriod = 1500ms;
 /// A loss-based flow that has halved its rate builds a queue again within this time.
 constexpr Duration kCompetitionTimeout = 3s;
 
@@ -37,16 +36,8 @@ bool CompetitionDetector::add_sample(const PathConditions& path, bool is_drainin
 }
 
 bool CompetitionDetector::handle_ineffective_reductions(TimePoint now) {
-  return start_competition(now, kMinReductionPeriod);
-}
-
-bool CompetitionDetector::handle_abandoned_limit(TimePoint now) {
-  return start_competition(now, kMinAbandonedPeriod);
-}
-
-bool CompetitionDetector::start_competition(TimePoint now, Duration min_period) {
-  if (now - std::max(short_queue_time_, reduction_time_) <= min_period || is_competing(now) ||
-      now - late_time_ <= suspension_) {
+  if (now - std::max(short_queue_time_, reduction_time_) <= kMinReductionPeriod ||
+      is_competing(now) || now - late_time_ <= suspension_) {
     return false;
   }
   start_ = now;

@@ -16,10 +16,8 @@ class CompetitionDetector {
   [[nodiscard]] bool add_sample(const PathConditions& path, bool is_draining);
   /// Takes a first reduction, or the first one at a lower weight, which needs time for its effect.
   void defer_start(TimePoint now) { reduction_time_ = now; }
-  /// Call these if reductions have no effect, and if the limit ends for that reason. They start the
-  /// competition and return true if the queue has stood for long enough.
-  bool handle_ineffective_reductions(TimePoint now);
-  bool handle_abandoned_limit(TimePoint now);
+  /// Starts the competition and returns true if the queue has stood for long enough.
+  [[nodiscard]] bool handle_ineffective_reductions(TimePoint now);
 
   [[nodiscard]] bool is_competing(TimePoint now) const { return now < end_; }
 
@@ -28,8 +26,6 @@ class CompetitionDetector {
   /// doubles with each competition that ends so within the first of them.
   static constexpr Duration kMinSuspension = 30s;
   static constexpr Duration kMaxSuspension = 8min;
-
-  bool start_competition(TimePoint now, Duration min_period);
 
   TimePoint start_ = kDistantPast;
   TimePoint end_ = kDistantPast;

@@ -59,7 +59,7 @@ void LossTrend::forget_losses() {
 }
 
 bool LossTrend::may_have_started_on_full_buffer() const {
-  return lossless_count_ < kMinLosslessCount && small_packets_.ratio < large_packets_.ratio / 2;
+  return lossless_count_ < kMinLosslessCount && is_loss_size_dependent();
 }
 
 LossTrend::Classification LossTrend::classify_round(const Round& round,

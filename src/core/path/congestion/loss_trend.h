@@ -44,6 +44,10 @@ class LossTrend {
   [[nodiscard]] Classification classify_round(const Round& round, const Conditions& conditions);
   /// Keeps only the knowledge that the buffer was not full from the start.
   void forget_losses();
+  /// Returns true if small packets are lost less often than large ones, as at a full buffer.
+  [[nodiscard]] bool is_loss_size_dependent() const {
+    return small_packets_.ratio < large_packets_.ratio / 2;
+  }
   /// Returns true if the losses fit a buffer that has been full since the first packet.
   [[nodiscard]] bool may_have_started_on_full_buffer() const;
 

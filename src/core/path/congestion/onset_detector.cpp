@@ -13,6 +13,8 @@ constexpr Duration kHistoryDuration = 10s;
 constexpr Duration kMaxSafeRtt = 95ms;
 /// A steeper rise is mostly a stall, unless the traffic that has moved to the path explains it.
 constexpr double kStallExcess = 2.7;
+/// Frames that meet by chance cause a lower rise, which says nothing about the link.
+constexpr Duration kMinSpike = 25ms;
 /// A bottleneck without any queue for this long is not full.
 constexpr Duration kQueueMemory = 3s;
 /// After a pause of the first length a modem may have to request a grant. If it ever has to, it
@@ -47,7 +49,7 @@ void OnsetDetector::add_sample(const PathConditions& path, TimePoint send_time, 
   slow_ramp_.add_sample(send_time, model.get_cross_delay(), model.get_jitter());
   standing_delay_ = steep_ramp_.find_sample(kOnsetDelay).delay - model.get_base_delay();
   const Duration previous_height = std::exchange(rise_, steep_ramp_.measure_rise()).height;
-  spike_time_ = previous_height > std::max(2 * rise_.height, 2 * kMinRise) ? path.now : spike_time_;
+  spike_time_ = previous_height > std::max(2 * rise_.height, kMinSpike) ? path.now : spike_time_;
   // A handover and a stall may coincide, but hardly within the second after a failover.
   if (!rise_.has_ended &&
       (has_failed_over_ ? rise_.sustained_height : rise_.smooth_height) >= kMinRise) {

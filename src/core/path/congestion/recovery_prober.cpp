@@ -12,33 +12,29 @@ constexpr double kProbeAcceleration = 120;
 constexpr double kMaxProbeGrowth = 16;
 /// The most that one sample adds, as a share of the factor.
 constexpr double kMaxProbeStep = 0.5;
-/// On a faster link, the greatest growth starts after this time without a queue.
-constexpr Duration kFasterLinkStartDelay = 100ms;
 /// A probe succeeds if the traffic has needed no more growth for this long.
 constexpr Duration kProbeSuccessTime = 500ms;
 
 }  // namespace
 
-void RecoveryProber::add_sample(const PathConditions& path, const Sample& sample) {
-  const Duration empty_time = sample.send_time - empty_since_;
+void RecoveryProber::add_sample(const PathConditions& path, TimePoint send_time, Duration interval,
+                                bool is_in_use) {
+  const Duration empty_time = send_time - empty_since_;
   if (empty_time < 0s) {
     return;
   }
   if (path.model.get_queue_delay() > kMaxProbeQueueDelay ||
       path.model.get_cross_queue_delay() > kMaxProbePeakDelay) {
     start_delay_ = std::max(start_delay_, 2 * empty_time);
-    reset_probe(sample.send_time);
+    reset_probe(send_time);
     return;
   }
-  const bool is_recovery_likely = sample.is_link_faster && empty_time > kFasterLinkStartDelay;
   const Duration probe_time = empty_time - start_delay_;
-  if (!sample.is_limit_in_use || (!is_recovery_likely && probe_time <= 0s)) {
+  if (!is_in_use || probe_time <= 0s) {
     return;
   }
-  const double step = is_recovery_likely
-                          ? kMaxProbeGrowth * to_seconds(sample.interval)
-                          : std::min(kProbeAcceleration * to_seconds(probe_time), kMaxProbeGrowth) *
-                                to_seconds(std::min(sample.interval, probe_time));
+  const double step = std::min(kProbeAcceleration * to_seconds(probe_time), kMaxProbeGrowth) *
+                      to_seconds(std::min(interval, probe_time));
   factor_ *= 1 + std::min(step, kMaxProbeStep);
   growth_time_ = path.now;
 }

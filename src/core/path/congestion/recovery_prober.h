@@ -11,15 +11,9 @@ namespace mpdgram::congestion {
 /// senders' shares do not change. The next probe then needs a longer time without a queue.
 class RecoveryProber {
  public:
-  struct Sample {
-    TimePoint send_time;
-    Duration interval{};           ///< Since the previous sample was sent.
-    bool is_limit_in_use = false;  ///< The limit delays or refuses batches.
-    bool is_link_faster = false;   ///< Batches arrive faster than they did behind the latest queue.
-  };
-
-  /// Takes the latest sample of the model of `path`.
-  void add_sample(const PathConditions& path, const Sample& sample);
+  /// See OnsetDetector::add_sample. A limit `is_in_use` if it delays or refuses batches.
+  void add_sample(const PathConditions& path, TimePoint send_time, Duration interval,
+                  bool is_in_use);
   /// Ends the probe. Packets that are sent before `start_time` do not count towards the next one.
   void reset_probe(TimePoint start_time);
 
@@ -31,7 +25,7 @@ class RecoveryProber {
   double factor_ = 1;
   TimePoint empty_since_ = kDistantPast;
   TimePoint growth_time_ = kDistantPast;
-  /// For how long the queue must be empty before a probe starts, unless the link is faster.
+  /// For how long the queue must be empty before a probe starts.
   Duration start_delay_{};
 };
 
