@@ -14,6 +14,8 @@ inline constexpr Duration kTargetDelay = 22ms;
 inline constexpr Duration kOnsetDelay = 60ms;
 /// A rate stays within this factor of its mean, unless the traffic has moved or changed.
 inline constexpr double kHeadroom = 1.4;
+/// The excess load that is assumed where a queue must empty, and its growth cannot be measured.
+inline constexpr double kUnknownExcess = 1;
 
 /// Recognizes in a subflow's cross delay that a shared queue has started to grow.
 class OnsetDetector {
