@@ -7,8 +7,6 @@ namespace {
 
 /// The longest round trip that leaves a datagram time for the jitter and the link.
 constexpr Duration kMaxCompetitionRtt = kDefaultLifetime - 7ms;
-/// Senders that yield bring their queue below the target sooner.
-constexpr Duration kMinReductionPeriod = 2s;
 /// A loss-based flow that has halved its rate builds a queue again within this time.
 constexpr Duration kCompetitionTimeout = 3s;
 
@@ -35,9 +33,9 @@ bool CompetitionDetector::add_sample(const PathConditions& path, bool is_drainin
   return is_late;
 }
 
-bool CompetitionDetector::handle_ineffective_reductions(TimePoint now) {
-  if (now - std::max(short_queue_time_, reduction_time_) <= kMinReductionPeriod ||
-      is_competing(now) || now - late_time_ <= suspension_) {
+bool CompetitionDetector::start_competition(TimePoint now, Duration min_period) {
+  if (now - std::max(short_queue_time_, reduction_time_) <= min_period || is_competing(now) ||
+      now - late_time_ <= suspension_) {
     return false;
   }
   start_ = now;

@@ -16,8 +16,9 @@ class CompetitionDetector {
   [[nodiscard]] bool add_sample(const PathConditions& path, bool is_draining);
   /// Takes a first reduction, or the first one at a lower weight, which needs time for its effect.
   void defer_start(TimePoint now) { reduction_time_ = now; }
-  /// Starts the competition and returns true if the queue has stood for long enough.
-  [[nodiscard]] bool handle_ineffective_reductions(TimePoint now);
+  /// Call this if reductions have no effect. Returns false, and starts nothing, unless the queue
+  /// has stood for `min_period`.
+  bool start_competition(TimePoint now, Duration min_period);
 
   [[nodiscard]] bool is_competing(TimePoint now) const { return now < end_; }
 

@@ -45,6 +45,10 @@ constexpr double kLossSlowdown = 3;
 /// long after the latest queue.
 constexpr int kCertainConfidence = 2;
 constexpr Duration kAnnouncementDuration = 1500ms;
+/// Senders that yield bring their queue below the target sooner. The second period suffices after
+/// the last attempt of a limit.
+constexpr Duration kMinIneffectivePeriod = 2s;
+constexpr Duration kMinAbandonedPeriod = 1500ms;
 /// A buffer for two or three frames overflows whenever as many senders transmit one at once. So
 /// a batch leaves for it at this multiple of the limit, and at least at the second rate.
 constexpr double kBurstRateFactor = 3;
@@ -55,6 +59,10 @@ constexpr std::array<double, kPriorityCount> kExtraFlightSegments{6, 5, 2};
 /// A greater weight starts further above the rate in use, so that the other senders yield first.
 double compute_weighted_rate(const PathConditions& path) {
   return path.send_rate * path.traffic_share * std::sqrt(path.weight);
+}
+
+double compute_reduced_rate(double overload_rate, double excess) {
+  return std::max(kReductionFactor * overload_rate / (1 + excess), kMinRate);
 }
 
 /// At an onset, deferral and the bound on the bytes in flight already drain the first part.
@@ -101,6 +109,11 @@ void QueueLimit::handle_delay(const PathConditions& path, TimePoint send_time) {
     detect_onset(path, send_time);
   } else if (send_time >= reduction_.time) {
     control_queue(path, send_time, interval);
+  } else if (const auto& onset = onset_.get_steep_onset()) {
+    // The packets in flight at a reduction show the onset better than its first sign did.
+    rate_ = std::min(rate_, compute_reduced_rate(reduction_.overload_rate, onset->excess));
+    const Duration prevented_growth = scale_duration(path.now - reduction_.time, onset->excess);
+    drain_queue(path, compute_onset_drain(onset->queue_delay - prevented_growth));
   }
 }
 
@@ -124,7 +137,7 @@ bool QueueLimit::control_competition(const PathConditions& path, TimePoint send_
   }
   if (is_congested && !response_.is_effective &&
       (confidence_ == 0 || reduction_.follows_ineffective) &&
-      competition_.handle_ineffective_reductions(path.now)) {
+      competition_.start_competition(path.now, kMinIneffectivePeriod)) {
     // The limit grows as it does without a queue. To end it would flood a slow bottleneck.
     response_.queue_time = send_time - 2 * kSettlingTime;
     reduction_.slowdown = 1;
@@ -146,10 +159,7 @@ void QueueLimit::control_queue(const PathConditions& path, TimePoint send_time, 
       jitter_allowance_.get_value(path.now) +
       scale_duration(kMaxWeightAllowance, (path.weight - 1) / (kMaxWeight - 1));
   const Duration standing_delay = onset_.get_standing_delay() - allowance;
-  // Where most of the traffic does not yield, a reduction shortens the queue by only a little.
-  if (const Duration peak = response_.peak_standing_delay;
-      !response_.is_effective &&
-      onset_.get_standing_delay() < std::max(peak * 7 / 10, peak - kMinRise)) {
+  if (!response_.is_effective && has_queue_shortened(path)) {
     response_.is_effective = true;
     confidence_ = std::min(confidence_ + 1, 3 * kCertainConfidence);
   }
@@ -182,7 +192,19 @@ void QueueLimit::control_queue(const PathConditions& path, TimePoint send_time, 
   } else {
     // The delay is a longer route, or the queue of a flow that takes whatever this one releases.
     end_limit(path.now);
+    if (mechanisms_.is_enabled(Mechanism::competition_detector)) {
+      competition_.start_competition(path.now, kMinAbandonedPeriod);
+    }
   }
+}
+
+bool QueueLimit::has_queue_shortened(const PathConditions& path) const {
+  // Where most of the traffic does not yield, as after a surge of takeovers, the queue falls by
+  // only a little. That must neither end a limit nor use up a weight's headroom.
+  const Duration peak = response_.peak_standing_delay;
+  const bool accepts_small_fall = confidence_ == 0 || path.weight > 1;
+  return onset_.get_standing_delay() <
+         std::max<Duration>(peak * 7 / 10, accepts_small_fall ? peak - kMinRise : 0s);
 }
 
 bool QueueLimit::has_overload_ended(const PathConditions& path, TimePoint send_time) const {
@@ -240,11 +262,9 @@ void QueueLimit::reduce_rate(const PathConditions& path, State state, double exc
     confidence_ = 1;
     pacer_ = {};
   }
-  rate_ = std::max(kReductionFactor * overload_rate / (1 + excess), kMinRate);
-  const Duration drain =
-      std::clamp<Duration>(scale_duration(queue_delay, kDrainFactor), 0s, kMaxDrainDuration);
+  rate_ = compute_reduced_rate(overload_rate, excess);
   reduction_ = {.time = now,
-                .drain_end = now + drain,
+                .drain_end = now,
                 .overload_rate = overload_rate,
                 .slowdown = target_delay_ < kTargetDelay ? kLossSlowdown : 1,
                 .flight_time = path.base_rtt + kTargetDelay,
@@ -252,10 +272,18 @@ void QueueLimit::reduce_rate(const PathConditions& path, State state, double exc
   response_ = {.peak_standing_delay = onset_.get_standing_delay(), .queue_time = now};
   state_ = state;
   state_expiry_ = now + scale_duration(kLimitDuration, reduction_.slowdown);
-  recovery_prober_.reset_probe(reduction_.drain_end);
+  drain_queue(path, queue_delay);
+}
+
+void QueueLimit::drain_queue(const PathConditions& path, Duration queue_delay) {
+  const TimePoint end = std::max(
+      reduction_.drain_end,
+      reduction_.time + std::min(scale_duration(queue_delay, kDrainFactor), kMaxDrainDuration));
+  const Duration duration = end - std::exchange(reduction_.drain_end, end);
+  recovery_prober_.reset_probe(end);
   // A connection that stays far below its limit has no part in the queue.
-  if (rate_ < kHeadroom * path.send_rate && drain > 0s) {
-    pacer_.defer_traffic(now, drain);
+  if (rate_ < kHeadroom * path.send_rate && duration > 0s) {
+    pacer_.defer_traffic(path.now, duration);
   }
 }
 

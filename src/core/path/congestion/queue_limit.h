@@ -80,10 +80,12 @@ class QueueLimit {
                                          Duration interval);
   /// Ends, reduces or raises the limit by a packet that was sent after the latest reduction.
   void control_queue(const PathConditions& path, TimePoint send_time, Duration interval);
+  [[nodiscard]] bool has_queue_shortened(const PathConditions& path) const;
   [[nodiscard]] bool has_overload_ended(const PathConditions& path, TimePoint send_time) const;
   void raise_rate(const PathConditions& path, TimePoint send_time, Duration interval);
   /// `excess` is as in OnsetDetector::Onset. The sender also withholds `queue_delay` of traffic.
   void reduce_rate(const PathConditions& path, State state, double excess, Duration queue_delay);
+  void drain_queue(const PathConditions& path, Duration queue_delay);
   /// Lowers the limit towards the rate in use, if the senders with lower weights have not yielded.
   void reduce_headroom(const PathConditions& path);
   /// Returns true if the limit delays batches, and is below `max_ratio` times the weighted rate.
