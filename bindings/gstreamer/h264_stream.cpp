@@ -90,15 +90,14 @@ std::optional<H264Slice> parse_slice(GstH264NalParser* parser, GstH264NalUnit& u
       .is_predicted = GST_H264_IS_P_SLICE(&header),
       .is_progressive_420 = sps.frame_mbs_only_flag != 0 && sps.chroma_format_idc == 1 &&
                             sps.bit_depth_luma_minus8 + sps.bit_depth_chroma_minus8 == 0 &&
-                            pps.num_slice_groups_minus1 == 0,
-      .coding = {.quantizer = 26 + pps.pic_init_qp_minus26 + header.slice_qp_delta,
-                 .uses_cabac = pps.entropy_coding_mode_flag != 0,
-                 .has_many_references = header.num_ref_idx_l0_active_minus1 > 0},
-      .unit_header = get_bytes(unit).front(),
-      .header_fields =
-          read_unescaped_bits(get_bytes(unit).subspan(1),
-                              header.header_size - 8 * header.n_emulation_prevention_bytes)};
+                            pps.num_slice_groups_minus1 == 0};
+  slice.coding.quantizer = 26 + pps.pic_init_qp_minus26 + header.slice_qp_delta;
+  slice.coding.uses_cabac = pps.entropy_coding_mode_flag != 0;
+  slice.coding.has_many_references = header.num_ref_idx_l0_active_minus1 > 0;
+  slice.unit_header = get_bytes(unit).front();
   std::vector<bool>& fields = slice.header_fields;
+  fields = read_unescaped_bits(get_bytes(unit).subspan(1),
+                               header.header_size - 8 * header.n_emulation_prevention_bytes);
   const std::size_t position_size = BitWriter::get_code_size(header.first_mb_in_slice);
   const bool has_model_index = slice.coding.uses_cabac && slice.is_predicted;
   const std::size_t model_index_size = BitWriter::get_code_size(header.cabac_init_idc);
