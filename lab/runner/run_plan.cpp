@@ -34,9 +34,16 @@ constexpr std::size_t kMaxSharedWorkerCount = 8;
 double sum_datagram_rates(const scenario::Scenario& scenario) {
   double rate = 0;
   for (const scenario::Traffic& traffic : scenario.traffic) {
-    // A relayed datagram crosses two connections.
-    const int leg_count = traffic.peer == scenario::TrafficPeer::operator_station ? 2 : 1;
-    rate += leg_count * traffic.rate_pps * traffic.robots.size();
+    rate += traffic.rate_pps * traffic.robots.size();
+    if (traffic.peer != scenario::TrafficPeer::operator_station) {
+      continue;
+    }
+    // A relayed datagram also crosses the connection of each operator and observer.
+    for (const scenario::Operator& entry : scenario.operators) {
+      const std::uint32_t begin = std::max(entry.robots.begin, traffic.robots.begin);
+      const std::uint32_t end = std::min(entry.robots.end, traffic.robots.end);
+      rate += begin < end ? traffic.rate_pps * (end - begin) : 0;
+    }
   }
   return rate;
 }

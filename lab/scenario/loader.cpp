@@ -223,10 +223,13 @@ PathSpec read_operators(TableReader& table, LoadContext& context, Scenario& scen
     table.reject_key("observer",
                      "an observer never drives, so it has no `supervisor` or `switch_s`");
   }
-  const std::uint32_t step = entry.is_observer || switch_interval ? robots.size() : 1;
+  const std::uint32_t step =
+      entry.is_observer || switch_interval
+          ? table.read_count("robots_per_process", 1, kMaxRobotCount).value_or(robots.size())
+          : 1;
   path.robots.begin = scenario.get_client_count();
   for (std::uint32_t robot = robots.begin; robot < robots.end; robot += step) {
-    entry.robots = {robot, robot + step};
+    entry.robots = {robot, std::min(robot + step, robots.end)};
     entry.name = fmt::format("operator-{}", scenario.operators.size());
     entry.clients = {scenario.get_client_count(),
                      scenario.get_client_count() + scenario.gateway_count};

@@ -28,7 +28,10 @@ SCENARIO = """
         {name = "command", robots = [0, 2], peer = "operator", direction = "down", rate_pps = 20},
     ]
     path = [{name = "a", delay_ms = 10, loss_percent = 1}, {name = "b", delay_ms = 20}]
-    operator = [{name = "driver", robots = [0, 2], delay_ms = 5, timeout_s = 60}]
+    operator = [
+        {name = "driver", robots = [0, 2], delay_ms = 5, timeout_s = 60},
+        {name = "watcher", robots = [0, 2], delay_ms = 8, observer = true, robots_per_process = 1},
+    ]
 """
 
 
@@ -40,7 +43,8 @@ def write_scenario(fleet, further_tables=""):
 
 def check_deliveries(report):
     assert report["delivered"] > 0
-    assert all(report["takeovers"][direction]["delivered"] for direction in ("commands", "uplink"))
+    for stream in ("commands", "uplink", "observed"):
+        assert report["takeovers"][stream]["delivered"] > 0
 
 
 def test_faults_of_daemons_robots_and_operators_violate_nothing(fleet, real_time):
@@ -58,6 +62,7 @@ def test_faults_of_daemons_robots_and_operators_violate_nothing(fleet, real_time
     check_deliveries(report)
     assert report["bottleneck_slices"] == 2
     assert (state / "gateway-0.log").read_text().count("gateway started with") >= 1
+    assert (state / "operators").read_text().count(" observer\n") == 2
     assert "zone=c" in (state / "gateways").read_text()
     assert "robot-5" in run_command(fleet.binary, "events", "--all-robots", state)
 
