@@ -36,6 +36,7 @@ The host had a load of 100 to 250 on 32 cores, so the costs are upper bounds.
 | 2,000 such robots in one generator | It fell 15 s behind |
 | 150 robots at 200 datagrams/s | 27 µs per datagram in the generator, and 18 in the daemons |
 | `zone-loss.toml` with 60 robots | No violation. The longest gap was 203 ms for commands, and 304 ms for any robot. Invalid: 12% of the packets were late |
-| The same with 120 robots | No violation, and 70% on time. Invalid: 65% were late |
+| The same after the changes of placement, with observers | No violation. 71 ms for commands, and 244 ms for any robot. Invalid: 6% were late |
+| An earlier one with 120 robots | No violation, and 70% on time. Invalid: 65% were late |
 
 A generator is one thread, so it carries hundreds of busy robots, and not thousands. A host runs one for each core that it can spare.

@@ -81,20 +81,24 @@ void Pass::read_segment(SegmentRecords& segment) {
   }
 }
 
-void Pass::index_commands() {
-  const auto add_commands = [](const std::set<ConnectionJoins*>& connections,
-                               const std::vector<CommandRange>& ranges) {
-    for (ConnectionJoins* connection : connections) {
-      for (const CommandRange& range : ranges) {
-        (connection->commands ? *connection->commands : connection->commands.emplace())
-            .add_range(range);
-      }
+void Pass::add_commands(const SegmentRecords& records) {
+  if (records.commands.empty()) {
+    return;
+  }
+  for (ConnectionJoins* connection : records.connections) {
+    CommandIndex& index =
+        connection->commands ? *connection->commands : connection->commands.emplace();
+    for (const CommandRange& range : records.commands) {
+      index.add_range(range);
     }
-  };
+  }
+}
+
+void Pass::index_commands() {
   std::map<SequenceNumber, SegmentRecords> takeovers;
   for (const SegmentRecords& segment : segments_) {
     // A segment is of one endpoint and one run, so its connections have distinct SendId values.
-    add_commands(segment.connections, segment.commands);
+    add_commands(segment);
     const auto start = log_index_.takeover_starts.find(segment.segment_index);
     if (start == log_index_.takeover_starts.end()) {
       continue;
@@ -113,7 +117,7 @@ void Pass::index_commands() {
     }
   }
   for (const auto& [start, takeover] : takeovers) {
-    add_commands(takeover.connections, takeover.commands);
+    add_commands(takeover);
   }
 }
 

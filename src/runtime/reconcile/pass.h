@@ -50,6 +50,7 @@ class Pass {
   [[nodiscard]] OpenConnection open_connection(const ConnectionOpenedRecord& record,
                                                SegmentRecords& segment);
   void read_segment(SegmentRecords& segment);
+  static void add_commands(const SegmentRecords& records);
   void index_commands();
   void resolve_window(WindowJoin& join, const Coverage& coverage) const;
 

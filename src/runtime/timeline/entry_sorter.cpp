@@ -109,8 +109,8 @@ void EntrySorter::write_buffer() {
   buffer_.clear();
   while (runs_.size() >= kMergedRunCount &&
          runs_[runs_.size() - kMergedRunCount].merge_count == runs_.back().merge_count) {
-    std::vector<Run> runs(std::move_iterator{runs_.end() - kMergedRunCount},
-                          std::move_iterator{runs_.end()});
+    std::vector<Run> runs(std::make_move_iterator(runs_.end() - kMergedRunCount),
+                          std::make_move_iterator(runs_.end()));
     runs_.resize(runs_.size() - kMergedRunCount);
     write_run(runs.back().merge_count + 1,
               [&](const RankedVisitor& visitor) { merge_runs(std::move(runs), visitor); });
