@@ -52,3 +52,19 @@ at 156 and 484 robots, 91% on time.
 | The mean wait of packets in the socket (chosen, with the second option) | Shows every kind of competition. A quota causes no wait until it is exhausted, so it is read from the cgroup, and a reset that proves wrong is not repeated |
 
 The same test now ends at 347 and 293 robots, 98.5% on time on a busy machine.
+
+## Load and weight instead of counts
+
+A driven robot with four cameras loads a gateway like 15 to 30 others, and the list's weights affected only the first choice. Offers now carry datagrams per second.
+
+| Measure | Assessment |
+| --- | --- |
+| Utilization | Not built: it is not linear in traffic, a polling application has 100%, and it has no share per robot |
+| One average per gateway | Not built: it lags each move, or is noisy with key frames |
+| **A sum of averages per robot, over 4 s** | Chosen. A robot takes its load along at once, and an accepted one counts before it arrives |
+
+The loads must differ by 1.5 times the robot's, where counts had to differ by two, so noise reverses no move. Each robot adds 20, so idle fleets balance as before.
+The robot supplies the weights, since a gateway need not know its own entry. In `scenarios/zones/uneven-load.toml`, the highest load per weight is 1.20 times the mean, while the
+highest count is 1.48 times the mean (seed 1). Eight simulated fleets with equal traffic made 4 to 9 moves each, against 4 to 7 before.
+
+A robot moved 1.5 s into an overload of its backhaul, in the pause after the first reductions. It now declines for 2 s after any congestion.

@@ -24,9 +24,9 @@ I first took the collapse for the price of the handshakes, and then blamed the r
 500 key exchanges. They were replies to the probes of a failover, which carry the same option.
 
 Those probes are a real load too. If one of two gateways with 150 robots at 40 datagrams/s is cut off, a survivor of 40,000 packets/s has
-only 40 to 55% on time from 0.5 to 1 s later, also when key exchanges are free. That is not investigated.
+only 40 to 55% on time from 0.5 to 1 s later, also when key exchanges are free. [Zone failover](zone-failover.md#the-survivors-load) has the remedy.
 
-## Where placement starts
+## Where placement started
 
-Placement ignores the labels so far. With three regions at 10, 44 and 80 ms, 56% of the driven video and 68% of the commands are on time. When a region
+Placement ignored the labels at that commit. With three regions at 10, 44 and 80 ms, 56% of the driven video and 68% of the commands are on time. When a region
 is lost, commands stop for up to 2.2 s.

@@ -29,12 +29,12 @@ Seconds until the last of about 12 robots had left, as the median and maximum of
 
 With a common loss of 3.5% or 2% at 25 per second, nobody moved in 48 runs of a minute. With half of the robots lossy, nobody moved in 60 runs.
 
-Still open: the remaining runs above, and robots with under 20 datagrams per second. At 10 per second, 50 robots had not all left after 40 s.
+[A comparison of estimates](../lossy-gateways.md) has since replaced these thresholds. They left open the remaining runs above, and robots with under 20 datagrams per second. At 10 per second, 50 robots had not all left after 40 s.
 Extending the rule to them was not tried, because a single outage of 100 ms would look like 4% loss for seconds.
 
 ## Test
 
-`SparseSenderTest`, whose second test is the expected failure, and `RobotsWithLossyLinksStayIfTwoOthersOfTheirGatewayLoseNothing`.
+`SparseSenderTest` and `RobotsWithLossyLinksStayIfTwoOthersOfTheirGatewayLoseNothing`.
 
 ## Cost
 
