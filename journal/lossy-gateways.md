@@ -28,7 +28,8 @@ The estimate must be the loss that the gateway adds for everybody:
 Simulated. With 300 robots, of which 18 are driven, and 2% of loss at two of six gateways, the fleet's misses are back at the path loss 3 to 3.5 s after the onset (three seeds).
 Robots also left with 1% of loss on all links, with 13% of them on links that lose 8%, at 10 datagrams per second, for downlink loss, and with three workers (two seeds each).
 Common losses of 1.5 to 8%, in episodes or bursts or for a third of the robots, caused as many moves as the earlier design, to within two (eight runs).
-SWEEP
+About 12 robots left 6% of loss within 2.1 to 2.9 s at 25 datagrams per second, and within 2.6 to 5.6 s at 10 (20 seeds; one above 5 s). A common loss of 3% moved nobody in 16 runs.
+If half of 24 robots lost 20%, one of 16 runs had 16 moves. The rule tolerates one spared robot, and such a small gateway can have no more by chance.
 
 ## What failed
 
