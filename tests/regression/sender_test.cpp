@@ -104,6 +104,7 @@ TEST(LevelDelayTest, UploadThatFillsShortQueueCausesNoRefusal) {
     const Report report = simulate_parts({kSmallFleet, kVideoTraffic, kUpload}, seed);
     if (report.get_number("/refused") > 0) {
       EXPECT_LE(++refusing_run_count, 1);
+      EXPECT_LE(report.get_number("/refused"), 0.03 * report.get_number("/offered"));
       continue;
     }
     // The upload overflows the queue, and no other path avoids those drops.

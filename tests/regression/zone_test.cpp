@@ -126,8 +126,9 @@ TEST(ZoneTest, RepeatedResponsesAndProbesCostNoKeyExchange) {
 }
 
 TEST(ZoneTest, SurvivorWithJustEnoughCapacityKeepsControlOfItsOwnRobots) {
-  const Report report = simulate_parts({R"(
-    duration_s = 1.9
+  // An interval of one run has only 140 such datagrams.
+  const double ratio = compute_mean({R"(
+    duration_s = 1.7
     warmup_s = 0
     robots = 130
     gateways = 2
@@ -135,9 +136,10 @@ TEST(ZoneTest, SurvivorWithJustEnoughCapacityKeepsControlOfItsOwnRobots) {
     path = [{name = "a", delay_ms = [15, 30]}, {name = "b", delay_ms = [25, 45]}]
     traffic = [{priority = "high", rate_pps = 20, size_bytes = 100},
                {priority = "low", rate_pps = 120, burst = 6, size_bytes = 100}]
-    event = [{at_s = 1.2, gateway = 0, action = "kill"}])"});
-  // An interval has only 140 such datagrams. scenarios/zones/tight-capacity.toml has 800.
-  EXPECT_GE(report.get_number("/bystanders/worst_100ms_on_time_ratio/control"), 0.97);
+    event = [{at_s = 1, gateway = 0, action = "kill"}])"}, 3, [](const Report& report) {
+    return report.get_number("/bystanders/worst_100ms_on_time_ratio/control");
+  });
+  EXPECT_GE(ratio, kPromisedRatio);
 }
 
 TEST(ZoneTest, HandshakesTakeTheProcessorOfALimitedGateway) {

@@ -7,14 +7,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Probes that arrive together get one answer, so there are many more than the required answers.
+/// Probes that arrive together get one answer, and a modem may transmit only every 8 ms. So there
+/// are many more than the required answers.
 constexpr FailoverEvidence::Schedule kProbeSchedule{
-    .required_round_count = 8, .train_length = 26, .train_interval = 1500us};
+    .required_round_count = 8, .train_length = 46, .train_interval = 1500us};
 /// An alarm this soon after a false one indicates lossy paths, and needs more answers.
 constexpr Duration kRepeatedAlarmInterval = 1s;
+/// A shorter false alarm is a modem's jitter, which causes about one per second.
+constexpr Duration kMinLossAlarmDuration = 12ms;
 constexpr FailoverEvidence::Schedule kRepeatedAlarmSchedule{
     .required_round_count = 14,
-    .train_length = 42,
+    .train_length = 78,
     .train_interval = kProbeSchedule.train_interval};
 /// An answer that takes this much longer than a round trip may have waited in a modem, from which
 /// the answers of both gateways come in an arbitrary order.
@@ -61,7 +64,10 @@ std::optional<PeerId> PermanentStandby::update_state(TimePoint now, bool is_alar
     collect_evidence(now, *session, has_changed);
   } else {
     discard_evidence();
-    alarm_end_time_ = has_changed ? now : alarm_end_time_;
+    if (has_changed) {
+      alarm_end_time_ = now;
+      loss_alarm_time_ = now - alarm_time_ >= kMinLossAlarmDuration ? now : loss_alarm_time_;
+    }
     const TimePoint due_time = std::max(session->get_answer_due_time(), alarm_end_time_);
     expiry_time_ = due_time == kNever ? kNever : due_time + kSilenceTimeout;
     if (now >= expiry_time_) {
@@ -93,7 +99,8 @@ void PermanentStandby::collect_evidence(TimePoint now, const endpoint::Session& 
   const TimePoint send_time = connection.get_transfer().get_acknowledged_send_time();
   const bool is_new_answer = std::exchange(acknowledged_send_time_, send_time) < send_time;
   if (is_new_alarm) {
-    is_alarm_repeated_ = now < alarm_end_time_ + kRepeatedAlarmInterval;
+    alarm_time_ = now;
+    is_alarm_repeated_ = now < loss_alarm_time_ + kRepeatedAlarmInterval;
   }
   if (is_new_alarm || now >= expiry_time_) {
     discard_evidence();

@@ -45,7 +45,9 @@ class PermanentStandby {
   PeerId gateway_{};
   bool is_alarmed_ = false;
   bool is_alarm_repeated_ = false;
+  TimePoint alarm_time_ = kDistantPast;
   TimePoint alarm_end_time_ = kDistantPast;
+  TimePoint loss_alarm_time_ = kDistantPast;  ///< The end of the latest alarm that was no jitter.
   TimePoint acknowledged_send_time_ = kDistantPast;
   FailoverEvidence evidence_;
   TimePoint round_time_ = kNever;
