@@ -127,7 +127,8 @@ TEST(ZoneTest, RepeatedResponsesAndProbesCostNoKeyExchange) {
 
 TEST(ZoneTest, SurvivorWithJustEnoughCapacityKeepsControlOfItsOwnRobots) {
   // An interval of one run has only 140 such datagrams.
-  const double ratio = compute_mean({R"(
+  const double ratio =
+      compute_mean({R"(
     duration_s = 1.7
     warmup_s = 0
     robots = 130
@@ -136,9 +137,10 @@ TEST(ZoneTest, SurvivorWithJustEnoughCapacityKeepsControlOfItsOwnRobots) {
     path = [{name = "a", delay_ms = [15, 30]}, {name = "b", delay_ms = [25, 45]}]
     traffic = [{priority = "high", rate_pps = 20, size_bytes = 100},
                {priority = "low", rate_pps = 120, burst = 6, size_bytes = 100}]
-    event = [{at_s = 1, gateway = 0, action = "kill"}])"}, 3, [](const Report& report) {
-    return report.get_number("/bystanders/worst_100ms_on_time_ratio/control");
-  });
+    event = [{at_s = 1, gateway = 0, action = "kill"}])"},
+                   3, [](const Report& report) {
+                     return report.get_number("/bystanders/worst_100ms_on_time_ratio/control");
+                   });
   EXPECT_GE(ratio, kPromisedRatio);
 }
 

@@ -485,9 +485,14 @@ TimePoint Connector::prepare_activation(TimePoint now, const endpoint::Session& 
     return now;
   }
   if (is_alarmed()) {
-    // The first candidate may be down too, so its silence is no sign of a coverage gap.
+    // The first candidate may be down too, so its silence is no sign of a coverage gap. Nor is
+    // the time that a farther gateway needs to answer its ping.
+    const auto get_distance = [&](const endpoint::Session& session) {
+      return get_gateways().get_distance(session.get_peer()).value_or(0s);
+    };
+    const Duration detour = std::max(get_distance(standby) - get_distance(*current), Duration{});
     return policy_.get_failure_time(*current, search_.get_evidence(),
-                                    cause_time_ + get_answer_timeout(*current));
+                                    cause_time_ + get_answer_timeout(*current) + detour);
   }
   if (cause_ == SearchCause::silence) {  // The draining gateway cannot permit the move.
     return cause_time_ + kDrainSilenceTolerance;

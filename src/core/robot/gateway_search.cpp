@@ -22,9 +22,6 @@ constexpr Duration kFallbackDelay = 2 * kSilentCandidateDelay;
 /// A failover has no time to wait for a lost Request, and repeats the first one after this time,
 /// which leaves enough of an early train of probes.
 constexpr Duration kFailoverRepeatDelay = 10ms;
-/// A failover pings from kFailoverRepeatDelay on, except on lossy paths, which exceed this rate of
-/// alarms. There it waits until the first candidate's answer is overdue.
-constexpr RateLimit kEarlyScanLimit{.events_per_second = 1, .burst_size = 3};
 /// A robot whose first pings get no answer in this time contacts the gateways in their order.
 constexpr Duration kFirstPingTimeout = 300ms;
 /// The robot count in a migration offer is soon outdated, and too many robots would then follow
@@ -87,7 +84,7 @@ void GatewaySearch::start(TimePoint start_time, const SearchGoal& goal) {
   if (goal.pings_first) {
     scan_.start(start_time, kInitialRoundInterval, std::nullopt);
   } else if (goal.cause == SearchCause::silence) {
-    start_failover_scan(start_time, *goal.current_gateway, goal.answer_timeout);
+    scan_.start_after_alarm(start_time, goal.answer_timeout, *goal.current_gateway);
   } else if (!goal.migration_offer && members_.gateways.size() > 1) {
     scan_.start(start_time + kInitialRoundInterval, kSilentCandidateDelay, goal.current_gateway);
   }
@@ -97,14 +94,7 @@ void GatewaySearch::start(TimePoint start_time, const SearchGoal& goal) {
 
 void GatewaySearch::scan_gateways(TimePoint now, PeerId gateway, Duration answer_timeout) {
   abandon_handshakes();
-  start_failover_scan(now, gateway, answer_timeout);
-}
-
-void GatewaySearch::start_failover_scan(TimePoint now, PeerId gateway, Duration answer_timeout) {
-  if (!scan_.is_active()) {
-    const bool is_early = early_scans_.take_token(now, kEarlyScanLimit);
-    scan_.start(now + (is_early ? kFailoverRepeatDelay : answer_timeout), answer_timeout, gateway);
-  }
+  scan_.start_after_alarm(now, answer_timeout, gateway);
 }
 
 void GatewaySearch::stop() {

@@ -107,7 +107,6 @@ class GatewaySearch {
   };
   using CandidateIterator = std::list<Candidate>::iterator;
 
-  void start_failover_scan(TimePoint now, PeerId gateway, Duration answer_timeout);
   void abandon_handshakes();
   void update_cycles();
   /// Returns true if the migration offer may go to `gateway`.
@@ -145,14 +144,13 @@ class GatewaySearch {
   crypto::KeyPair key_pair_;
   GatewayTable gateways_;
   LivenessScan scan_{get_robot_key(), gateways_, paths_, random_};
-  RateLimiter early_scans_;
   SearchGoal goal_;
   Cycle members_;
   Cycle fallbacks_;
   /// Each migration offer continues in `members_` where the previous one ended.
   std::size_t next_migration_offer_index_ = 0;
   std::pair<PeerId, wire::MoveCause> migration_offer_origin_;  ///< Of the latest one.
-  std::optional<std::pair<PeerId, std::size_t>> next_start_;  ///< A member, and an offset from it.
+  std::optional<std::pair<PeerId, std::size_t>> next_start_;   ///< A member, and an offset from it.
   std::map<PeerId, TimePoint> retry_times_;
   Epoch next_epoch_;
   Epoch epoch_limit_ = UINT64_MAX;

@@ -13,6 +13,10 @@ constexpr std::size_t kMaxWaveSize = 32;
 constexpr Duration kPassDuration = std::chrono::seconds{4};
 constexpr Duration kMinSteadyWaveInterval = std::chrono::milliseconds{500};
 constexpr unsigned kRememberedWaveCount = 8;
+/// Most false alarms end within this time. Lossy paths cause longer ones at more than this rate,
+/// and there the first wave waits until the first candidate's answer is overdue.
+constexpr Duration kEarlyWaveDelay = std::chrono::milliseconds{10};
+constexpr RateLimit kEarlyWaveLimit{.events_per_second = 1, .burst_size = 3};
 
 }  // namespace
 
@@ -22,6 +26,14 @@ void LivenessScan::start(TimePoint start_time, Duration interval,
     wave_time_ = start_time;
     initial_interval_ = interval_ = interval;
     current_gateway_ = current_gateway;
+  }
+}
+
+void LivenessScan::start_after_alarm(TimePoint alarm_time, Duration answer_timeout,
+                                     PeerId current_gateway) {
+  if (!is_active()) {
+    start(alarm_time + kEarlyWaveDelay, answer_timeout, current_gateway);
+    is_early_ = true;
   }
 }
 
@@ -35,6 +47,7 @@ void LivenessScan::restart(TimePoint now) {
 void LivenessScan::stop() {
   wave_time_ = kNever;
   result_time_ = kNever;
+  is_early_ = false;
   wave_count_ = 0;
   next_index_ = 0;
   responders_.clear();
@@ -53,6 +66,10 @@ std::optional<PeerId> LivenessScan::handle_packet(TimePoint now, const ReceivedP
 
 void LivenessScan::handle_timeout(TimePoint now) {
   if (now < wave_time_) {
+    return;
+  }
+  if (std::exchange(is_early_, false) && !early_waves_.take_token(now, kEarlyWaveLimit)) {
+    wave_time_ = now + interval_ - kEarlyWaveDelay;
     return;
   }
   if (++wave_count_ % kRememberedWaveCount == 0) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/rate_limiter.h"
 #include "core/robot/gateway_pinger.h"
 
 namespace mpdgram::robot {
@@ -20,6 +21,8 @@ class LivenessScan {
 
   /// Schedules the first two waves, unless the scan is active. `current_gateway` gets no ping.
   void start(TimePoint start_time, Duration interval, std::optional<PeerId> current_gateway);
+  /// Like `start`, for an alarm about `current_gateway` at `alarm_time`, which may be a false one.
+  void start_after_alarm(TimePoint alarm_time, Duration answer_timeout, PeerId current_gateway);
   /// Sends the next wave of an active scan at `now`, and restarts the backoff.
   void restart(TimePoint now);
   void stop();
@@ -49,6 +52,8 @@ class LivenessScan {
   unsigned wave_count_ = 0;
   std::size_t next_index_ = 0;  ///< Of the first gateway of the next wide wave.
   std::optional<PeerId> current_gateway_;
+  bool is_early_ = false;  ///< Whether the next wave closely follows an alarm.
+  RateLimiter early_waves_;
   std::set<PeerId> responders_;
   const GatewayTable& gateways_;
   GatewayPinger pinger_;
