@@ -55,8 +55,8 @@ bool LoadMonitor::should_discard(TimePoint now,
     return queue_delay_ > get_max_delay(Importance::driven) ||
            queue_delay_ > get_max_delay(get_importance());
   }
-  const bool is_too_long = (now < surge_end_time_ && !has_stalled_) ||
-                           (is_throttling_ && queue_delay_ > kMaxQueueDelay);
+  const bool is_too_long =
+      (now < surge_end_time_ && !has_stalled_) || (is_throttling_ && queue_delay_ > kMaxQueueDelay);
   return is_too_long && get_importance() == Importance::ordinary;
 }
 

@@ -31,8 +31,9 @@ class CandidateProber {
   /// `round` is 0 for a Response.
   void handle_answer(TimePoint now, PathId path_id, unsigned round, TimePoint send_time) {
     evidence_.set_answer_time(path_id, now);
-    evidence_.add_answer(now, round, send_time,
-                         round < train_rounds_.size() && train_rounds_[round] ? kTrainAnswerWeight : kAnswerWeight);
+    evidence_.add_answer(
+        now, round, send_time,
+        round < train_rounds_.size() && train_rounds_[round] ? kTrainAnswerWeight : kAnswerWeight);
     if (evidence_.get_decisive_send_time() != kNever) {
       train_time_ = kNever;
     } else if (!has_sent_train_) {
