@@ -10,6 +10,7 @@ namespace mpdgram {
 namespace {
 
 constexpr std::string_view kPendingSubject = "pending";
+constexpr std::string_view kFinalSubject = "final";
 constexpr std::string_view kRelayedSubject = "relayed";
 
 std::string_view get_settlement_subject(RangeKind kind) {
@@ -83,14 +84,15 @@ std::optional<CommandRange> decode_command_range(const EventRecord& record) {
 }
 
 EventRecord encode_pending_commands(const PendingCommands& commands) {
-  return encode_numbers(kPendingSubject, commands.count, commands.takeover_start, commands.epoch,
-                        commands.first_sequence);
+  return encode_numbers(commands.is_final ? kFinalSubject : kPendingSubject, commands.count,
+                        commands.takeover_start, commands.epoch, commands.first_sequence);
 }
 
 std::optional<PendingCommands> decode_pending_commands(const EventRecord& record) {
-  if (const auto numbers = decode_numbers<3>(record, kPendingSubject)) {
+  const bool is_final = record.subject == kFinalSubject;
+  if (const auto numbers = decode_numbers<3>(record, is_final ? kFinalSubject : kPendingSubject)) {
     const auto [takeover_start, epoch, first_sequence] = *numbers;
-    return PendingCommands{takeover_start, epoch, first_sequence, record.count};
+    return PendingCommands{takeover_start, epoch, first_sequence, record.count, is_final};
   }
   return std::nullopt;
 }

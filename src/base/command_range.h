@@ -28,6 +28,7 @@ struct PendingCommands {
   Epoch epoch = 0;
   SequenceNumber first_sequence = 0;
   std::uint64_t count = 0;
+  bool is_final = false;  ///< The takeover has ended, so there are no later ones.
   friend bool operator==(const PendingCommands&, const PendingCommands&) = default;
 };
 

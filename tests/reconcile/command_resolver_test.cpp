@@ -189,6 +189,22 @@ TEST_F(ReconcilerTest, CommandsHaveRowsAlthoughLaterTakeoverSharesTheirSegment) 
   EXPECT_THAT(resolve_ranges(), testing::ElementsAre("1000-1002 indeterminate"));
 }
 
+TEST_F(ReconcilerTest, OnlyRunningTakeoverHasOpenEndAfterCrash) {
+  constexpr std::uint64_t kLaterStart = std::uint64_t{1} << 40U;
+  const auto state_directory = directory.get_path() / "operator";
+  ASSERT_TRUE(
+      log::SegmentWriter({.state_directory = state_directory, .role = Role::robot})
+          .commit_batch(
+              {}, {.opened = {kOpened},
+                   .events = {make_pending_record({1000, 1, 1002, 2}),
+                              make_pending_record({kLaterStart, 1, kLaterStart + 5, 0}),
+                              make_pending_record({kLaterStart, 1, kLaterStart + 5, 0, true})}}));
+  const auto path = log::find_segments(state_directory)->back();
+  resize_file(path, file_size(path) - log::kSegmentTrailerSize);
+  EXPECT_THAT(resolve_ranges(), testing::ElementsAre("1002-1004 indeterminate"));
+  expect_open_ends({"1004- indeterminate"});
+}
+
 TEST_F(ReconcilerTest, CommandsOfPreviousLinkHaveRowsIfCrashFollowsFailover) {
   for (const std::uint64_t first_pending : {1002U, 1008U}) {
     const auto state_directory = directory.get_path() / fmt::format("gateway-{}", first_pending);

@@ -35,7 +35,9 @@ CommandResolver::CommandResolver(const SegmentIndex& log_index, const Coverage& 
                        .count = takeover.commands.count};
       if (coverage.ends_in_crash(*takeover.connection, Role::robot)) {
         add_commands_of_recent_links(takeover, finding.range);
-        crashed_takeovers_.insert(finding.range.first_sequence);
+        if (!takeover.commands.is_final) {
+          crashed_takeovers_.insert(finding.range.first_sequence);
+        }
       } else if (coverage.outlasts_log(*takeover.connection, Role::robot)) {
         finding.range.resolution = Resolution::received;
       }

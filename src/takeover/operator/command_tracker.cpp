@@ -94,10 +94,10 @@ SequenceNumber CommandTracker::find_first_pending() const {
   return first_sequence;
 }
 
-void CommandTracker::record_pending_commands(const Link& link) {
+void CommandTracker::record_pending_commands(const Link& link, bool is_final) {
   const SequenceNumber first_sequence = find_first_pending();
   const PendingCommands commands{get_command_sequence(session_, 0), events_.get_epoch(),
-                                 first_sequence, get_next_sequence() - first_sequence};
+                                 first_sequence, get_next_sequence() - first_sequence, is_final};
   // The first record needs a connection, which names the operator.
   if ((link.is_connected || recorded_commands_) &&
       std::exchange(recorded_commands_, commands) != commands) {

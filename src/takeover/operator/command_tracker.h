@@ -28,7 +28,7 @@ class CommandTracker {
   /// Forgets the commands that have had their outcome, and are too old for a hint.
   void remove_old_commands(TimePoint now);
   /// Writes the PendingCommands to the log if they have changed.
-  void record_pending_commands(const Link& link);
+  void record_pending_commands(const Link& link, bool is_final);
   /// Sets the session of `request`, and what it states of the commands.
   void describe_commands(TimePoint now, LeaseRequest& request);
 

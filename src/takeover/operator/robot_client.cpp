@@ -374,7 +374,8 @@ void RobotClient::handle_event(const Link& link, const Event& event) {
       update_access();
     }
     for (Takeover& takeover : takeovers_) {
-      takeover.commands.record_pending_commands(link);  // No tick follows the last reset.
+      // No tick follows the last reset.
+      takeover.commands.record_pending_commands(link, takeover.lease.is_finished());
     }
   } else if (std::holds_alternative<Writable>(event.detail)) {
     unblock_senders();
@@ -416,8 +417,9 @@ bool RobotClient::handle_tick(TimePoint now) {
   update_access();
   takeovers_.remove_if([&](Takeover& takeover) {
     takeover.commands.remove_old_commands(now);
-    takeover.commands.record_pending_commands(robot_link_ != nullptr ? *robot_link_
-                                                                     : context_.links.front());
+    takeover.commands.record_pending_commands(
+        robot_link_ != nullptr ? *robot_link_ : context_.links.front(),
+        takeover.lease.is_finished());
     return takeover.lease.is_finished() && !takeover.commands.has_pending_outcomes();
   });
   if (is_observing_ || !takeovers_.empty()) {
