@@ -195,16 +195,20 @@ bool RobotClient::follow_robot(Link& link, TimePoint send_time, Epoch epoch,
     events_.write_connected(config.latest_epoch);
     unblock_senders();
   }
+  update_stream(now, status, is_own);
+  record_arrival(now);
+  return true;
+}
+
+void RobotClient::update_stream(TimePoint now, const LeaseStatus& status, bool is_own) {
   // An operator that waits for another holder gets one gap for that time, after its grant.
   const bool is_reading = is_observing_ || is_own;
-  const bool is_expected = is_reading || (has_waited_for_holder_ && takeover != nullptr);
+  const bool is_expected = is_reading || (has_waited_for_holder_ && find_takeover() != nullptr);
   if (!std::exchange(is_stream_expected_, is_expected) || is_reading || !is_expected) {
     stream_.handle_status(now, status,
                           is_expected ? get_read_channels(Direction::uplink) : ChannelSet{},
                           is_observing_ ? get_read_channels(Direction::commands) : ChannelSet{});
   }
-  record_arrival(now);
-  return true;
 }
 
 void RobotClient::apply_status(TimePoint now, TimePoint send_time, LeaseStatus status) {
@@ -469,8 +473,8 @@ void RobotClient::update_access(bool is_forced) {
   }
   Takeover* const takeover = find_takeover();
   const auto get_state = [](bool is_requested, bool is_active) {
-    return is_requested ? (is_active ? AccessState::active : AccessState::pending)
-                        : AccessState::none;
+    const AccessState state = is_active ? AccessState::active : AccessState::pending;
+    return is_requested ? state : AccessState::none;
   };
   AccessChange access{get_state(takeover != nullptr, is_holder()),
                       get_state(is_observing_, events_.get_epoch() != 0 && events_.is_reachable()),
