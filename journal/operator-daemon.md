@@ -17,6 +17,9 @@ An idle connection is a robot's connection with a longer keepalive interval, and
 the worker's wake-up for each keepalive. The duplicate detector takes a silence of several keepalives for a dead process, so its
 limit grew to 3 s for operators.
 
+The target of 0.1 core per 1,000 operators was missed on a host with a load average of 160: 0.127, at 1.26 packets per second and operator.
+A quarter of that is the kernel's task switches. A keepalive per 2 s, with fewer probes after each request, gave 0.126 there, and was not kept.
+
 The links share sockets, one log and one series of send identifiers. A link without a session waits in a timer queue: while
 each input visited all such links, 1,022 unanswered gateways cost the operator 0.8 of a core, and now 0.2. Each link has a table of all gateways, which takes 200 MB for 1,000.
 

@@ -34,7 +34,9 @@ def wait_for_lease(link, operator_name, profile, weight):
         state = peer["name"], peer["operator"], connection.get("profile"), connection.get("weight")
         return state == ("r1", operator_name, profile, weight)
 
-    link.gateway.wait_for_peer(is_expected, f"r1 has operator {operator_name}, {profile}, {weight}")
+    # The robot may move meanwhile.
+    wait_until(lambda: any(map(is_expected, link.gateway.get_status()["peers"])),
+               f"r1 has operator {operator_name}, {profile}, {weight}")
 
 
 def test_takeover_carries_both_directions_and_release_undoes_it(link, start_operator):
@@ -208,7 +210,8 @@ def test_gateways_that_do_not_answer_arp_block_no_other_gateway(fleet: Fleet,
     contacts = [f"--gateway={fleet.create_key(f'g{index}').public_key}@10.9.0.{index}:7000"
                 for index in range(2, 62)]
     operator = fleet.start_daemon(
-        ["operator", "r1", f"--gateway={gateway.contact}", *contacts, "--timeout-s=60"], key, host.prefix)
+        ["operator", "r1", f"--gateway={gateway.contact}", *contacts, "--timeout-s=60"],
+        key, host.prefix)
 
     wait_until(lambda: host.run_script("awk '/^Udp:/ {print $7}' /proc/net/snmp").split()[1] != "0",
                "a send buffer of the operator is full")

@@ -350,7 +350,8 @@ void RobotClient::handle_drop_report(const DropReport& report, std::string_view 
   monitor_.attribute_misses(report);
   context_.host.count_drops(HostDropReason::relay_refused, report.count);
   const TakeoverHealth health = monitor_.get_health();
-  if (health.get_direction(report.direction).miss_percent == 0) {
+  if (health.get_direction(report.direction).miss_percent == 0 && events_.is_reachable() &&
+      events_.get_epoch() != 0) {
     context_.host.log_message(
         LogLevel::warning, "{}: dropped {}", reporter_name,
         describe_drops(report.direction, report.cause, report.count, health.base_age));
@@ -640,8 +641,11 @@ std::string RobotClient::describe_blocking_reason(TimePoint now) const {
       return reason;
     }
   }
-  if (!events_.is_reachable() && (takeover != nullptr || is_observing_)) {
-    return "it has stopped answering";
+  const bool has_other_holder =
+      takeover != nullptr && takeover->lease.is_waiting() && !get_holder_name().empty();
+  if (!events_.is_reachable() && (takeover != nullptr || is_observing_) && !has_other_holder) {
+    return std::ranges::any_of(context_.links, &Link::is_connected) ? "it has stopped answering"
+                                                                    : locator_.describe_silence();
   }
   if (takeover == nullptr || takeover->lease.is_holder()) {
     return {};
