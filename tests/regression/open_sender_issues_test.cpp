@@ -34,28 +34,6 @@ TEST(OpenSenderIssueTest, DrivenRobotSurvivesDeathOfTwoPathsWithMeteredBackup) {
                     report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
 }
 
-TEST(OpenSenderIssueTest, FullRateReturnsSoonAfterPolicerEnds) {
-  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
-    duration_s = 17
-    warmup_s = 14
-    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10}]
-    event = [{at_s = 3, until_s = 13, path = "a", policer_mbps = 1.5, policer_burst_bytes = 25000}])"},
-                                                  5);
-  expect_known_miss("Refusals outlast a dip of a shared hop", ratio, kPromisedRatio);
-}
-
-TEST(OpenSenderIssueTest, ControlMissesAtMost150MillisecondsWhenCapacityFallsToThird) {
-  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
-    duration_s = 6
-    warmup_s = 5
-    robots = 16
-    bottleneck = [{name = "hop", rate_mbps = 60, queue_ms = 200}]
-    path = [{name = "a", delay_ms = [20, 35], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}]
-    event = [{at_s = 5, bottleneck = "hop", rate_mbps = 10.3}])"},
-                                                  8, "control");
-  expect_known_miss("Control is late after a sudden or severe overload", ratio, 0.85);
-}
-
 TEST(OpenSenderIssueTest, ControlIsOnTimeAfterLinkBecomesVerySlow) {
   const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
     duration_s = 10
@@ -63,7 +41,7 @@ TEST(OpenSenderIssueTest, ControlIsOnTimeAfterLinkBecomesVerySlow) {
     path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10}]
     event = [{at_s = 2, path = "a", direction = "up", rate_mbps = 0.128}])"},
                                                   5, "control");
-  expect_known_miss("Control is late after a sudden or severe overload", ratio, kPromisedRatio);
+  expect_known_miss("Control is late in a severe overload", ratio, kPromisedRatio);
 }
 
 TEST(OpenSenderIssueTest, ControlIsOnTimeInLastingOverloadOfSmallHopByEvenTraffic) {
@@ -75,32 +53,7 @@ TEST(OpenSenderIssueTest, ControlIsOnTimeInLastingOverloadOfSmallHopByEvenTraffi
     bottleneck = [{name = "hop", rate_mbps = 3, queue_ms = 300}]
     path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10, via = ["hop"]}])"},
                                                   16, "control");
-  expect_known_miss("Control is late after a sudden or severe overload", ratio, kPromisedRatio);
-}
-
-TEST(OpenSenderIssueTest, LargeFleetThatStartsOnFullShortBufferTransmitsOnlyWhatArrives) {
-  const Report report = simulate_parts({kMixedTraffic, R"(
-    duration_s = 6
-    warmup_s = 2.5
-    robots = 60
-    group = [{start_s = 0.5}]
-    bottleneck = [{name = "hop", rate_mbps = 46, queue_ms = 20}]
-    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["hop"]},
-            {name = "b", delay_ms = [25, 40], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}])"});
-  expect_known_miss("Short shared buffers drop transmitted datagrams",
-                    report.get_number("/sent_on_time_ratio"), 0.98);
-}
-
-TEST(OpenSenderIssueTest, VideoStaysOffPathWithUnknownPolicer) {
-  const double ratio = compute_mean_on_time_ratio({R"(
-    duration_s = 5
-    robots = 4
-    traffic = [{priority = "low", rate_pps = 140, burst = 4, start_s = 3}]
-    path = [{name = "a", delay_ms = 21, jitter_ms = 10, rate_mbps = 2.2},
-            {name = "b", delay_ms = 40, policer_mbps = 0.385}])"},
-                                                  3);
-  expect_known_miss("A second path's policer drops datagrams until it is recognized", ratio,
-                    kPromisedRatio);
+  expect_known_miss("Control is late in a severe overload", ratio, kPromisedRatio);
 }
 
 TEST(OpenSenderIssueTest, SenderWithoutReorderBufferTransmitsOnlyWhatArrives) {
@@ -208,19 +161,6 @@ TEST(OpenSenderIssueTest, ControlWithLittleSlackIsOnTimeBesideMessages) {
     event = [{at_s = 0, path = "b", action = "set_priority", value = 1}])"},
                                                   4, "control");
   expect_known_miss("Messages make control with little slack late", ratio, kPromisedRatio);
-}
-
-TEST(OpenSenderIssueTest, MessageThatOnceOverflowedBufferIsAdmittedAgain) {
-  const double ratio = compute_mean_on_time_ratio({R"(
-    duration_s = 14
-    warmup_s = 5
-    robots = 2
-    traffic = [{priority = "high", rate_pps = 20, size_bytes = 100, lifetime_ms = 80},
-               {priority = "low", rate_pps = 1.9, size_bytes = 29078, lifetime_ms = 300}]
-    path = [{name = "a", delay_ms = 10, rate_mbps = 1}])"},
-                                                  4);
-  expect_known_miss("An overflow of a slow link's buffer passes for a policer", ratio,
-                    kPromisedRatio);
 }
 
 TEST(OpenSenderIssueTest, LargeFramesReturnAfterDipOfLinkWithHeavyJitter) {

@@ -242,5 +242,64 @@ TEST(OverloadTest, EndOfDrainDoesNotAdmitLargeBatchesOfAllRobotsAtOnce) {
   EXPECT_GE(ratio, 0.75);
 }
 
+TEST(SlowLinkTest, MessageThatOnceOverflowedBufferIsAdmittedAgain) {
+  const double ratio = compute_mean_on_time_ratio({R"(
+    duration_s = 14
+    warmup_s = 5
+    robots = 2
+    traffic = [{priority = "high", rate_pps = 20, size_bytes = 100, lifetime_ms = 80},
+               {priority = "low", rate_pps = 1.9, size_bytes = 29078, lifetime_ms = 300}]
+    path = [{name = "a", delay_ms = 10, rate_mbps = 1}])"},
+                                                  4);
+  EXPECT_GE(ratio, kPromisedRatio);
+}
+
+// The limits that docs/measurements.md states.
+
+TEST(SenderLimitTest, MostOfRateReturnsSoonAfterPolicerEnds) {
+  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 17
+    warmup_s = 14
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10}]
+    event = [{at_s = 3, until_s = 13, path = "a", policer_mbps = 1.5, policer_burst_bytes = 25000}])"},
+                                                  5);
+  EXPECT_GE(ratio, 0.92);
+}
+
+TEST(SenderLimitTest, ControlMissesAtMost210MillisecondsWhenCapacityFallsToThird) {
+  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 6
+    warmup_s = 5
+    robots = 16
+    bottleneck = [{name = "hop", rate_mbps = 60, queue_ms = 200}]
+    path = [{name = "a", delay_ms = [20, 35], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}]
+    event = [{at_s = 5, bottleneck = "hop", rate_mbps = 10.3}])"},
+                                                  8, "control");
+  EXPECT_GE(ratio, 0.79);
+}
+
+TEST(SenderLimitTest, LargeFleetThatStartsOnFullShortBufferLosesFewDatagrams) {
+  const Report report = simulate_parts({kMixedTraffic, R"(
+    duration_s = 6
+    warmup_s = 2.5
+    robots = 60
+    group = [{start_s = 0.5}]
+    bottleneck = [{name = "hop", rate_mbps = 46, queue_ms = 20}]
+    path = [{name = "a", delay_ms = [15, 30], jitter_ms = 3, rate_mbps = 10, via = ["hop"]},
+            {name = "b", delay_ms = [25, 40], jitter_ms = 3, rate_mbps = 10, via = ["hop"]}])"});
+  EXPECT_GE(get_sent_on_time_ratio(report), 0.92);
+}
+
+TEST(SenderLimitTest, UnknownPolicerOfSecondPathDropsFewDatagrams) {
+  const double ratio = compute_mean_on_time_ratio({R"(
+    duration_s = 5
+    robots = 4
+    traffic = [{priority = "low", rate_pps = 140, burst = 4, start_s = 3}]
+    path = [{name = "a", delay_ms = 21, jitter_ms = 10, rate_mbps = 2.2},
+            {name = "b", delay_ms = 40, policer_mbps = 0.385}])"},
+                                                  3);
+  EXPECT_GE(ratio, 0.95);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

@@ -195,8 +195,8 @@ TEST(SearchSeedTest, FullRateReturnsAfterCrossTrafficFilledSharedHop) {
 TEST(SearchSeedTest, SeveralPolicersKeepCapacityAndGuarantee) {
   const std::string failures = simulate_generated_scenario(3'100'143, false).failure +
                                simulate_generated_scenario(3'500'012, false).failure;
-  expect_known_issue("A second path's policer drops datagrams until it is recognized",
-                     failures.empty(), failures);
+  expect_known_issue("Several policers drop datagrams until each is recognized", failures.empty(),
+                     failures);
 }
 
 TEST(SearchSeedTest, NothingIsLostShortlyAfterPlannedMove) {
