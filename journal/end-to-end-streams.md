@@ -124,7 +124,7 @@ All figures are in virtual time. "Before" is the trial's behaviour.
 | The robot's header is a flag of the transport, and the datagram stays on its channel | On channel 255, the core's holds, meters and priorities did not see the channel | With the receiver's new loss timer, the four seeds of the known issue with jitter passed. One fails again by chance: 16 losses in 30 seeds, against 10 |
 | A stream lasts for the robot's process, and a status gives each substream's next index | Observers join at any time | A subscriber's gaps start with its first status |
 | The robot keeps its connection's numbers, and the gateway pads | A model that recorded histories found that the trial shifted every number after a move, also without an operator, so `reconcile` denied a datagram that was read | Exact without a takeover. With one, shifted for about a round trip after a gap or a move |
-| The old gateway announces `Phase::relaying` | An exempt datagram waited for the old connection's `Reset`, or until 10 ms before its deadline | Under 150 ms at 50 ms RTT beside 74 kB messages, with a lifetime of 1 s |
+| The old gateway announces `Phase::relaying` | An exempt datagram waited for the old connection's `Reset`, or until 10 ms before its deadline | Beside 74 kB messages at 50 ms RTT, with a lifetime of 1 s, the longest latency is 40 ms instead of 518 |
 | All commands stay on the old link while a message is there | The old gateway filled the robot's link with the message, and the new one added the commands | Seed 1,008,320, 20 seeds: 16 lost per run before, 5.6 after, 5 with barriers. The sum over 206 random restarts does not change |
 | No move while a long batch of a mixed uplink channel crosses the operator's leg | Shorter datagrams could not wait for it | 18 messages lost in 61 moves before, 0 after |
 | The gateway does not collect a batch that has under 25 ms to spare | Store and forward added a frame's transmission time | Distant legs beside messages, 10 seeds: 52 lost before, 3 after. Seed 3,001,700: 361 and 42 |
@@ -143,6 +143,7 @@ and a whole frame is complete at the same time either way. Its work is bounded: 
 
 ### What remains
 
+**The goal of 10,000 clean seeds is missed.** `search --observers` from seed 7,000,000 has no safety violation in 10,000, but 3 of its 1,250 rolling restarts report a loss.
 About 1 in 300 random rolling restarts still reports a loss or a needless refusal. It did before streams too: 7 of the 8 failures in the first 10,000 seeds were identical on main, and most have no operator.
 The traced ones are of a connection's first seconds, when it knows less than the old one did:
 
@@ -150,13 +151,20 @@ The traced ones are of a connection's first seconds, when it knows less than the
 | --- | --- | --- |
 | 1,002,960 | The legs leave about 15 ms, and two frames are late on the new connection | Forwarding without collecting: 95 lost in 10 seeds before, 75 after |
 | 3,001,976 | 114 ms RTT and 10 ms of jitter. The new connection refuses queued datagrams as `paths_too_slow` | None. Presumably its age bound has not yet seen the least reverse delay |
+| 7,000,016 and 7,003,632 | No driver. With over 100 ms RTT and 6 to 17 ms of jitter, datagrams are late beside messages about 1 s after the move | None. Not traced further |
+| 7,008,752 | With 25 ms of jitter on both paths, a message is lost as the robot moves | None. Not traced further. Without its observers, the draws differ and it passes |
 | 1,006,656 | With 21 ms of jitter, the new connection refuses a small datagram behind a message | None. It passes since other changes shifted its draws |
 | 1,001,632 | The new gateway's first datagram took 20 ms longer than planned, and forced the switch 1 ms early | The release margin is 10 ms instead of 15. It passes |
+
+If the last command through the old gateway is lost, those through the new one wait until 10 ms before their deadline: a gap of 140 to 158 ms in 4 of 180 moves at 2% loss, as a model that
+simulated zones found. The wait should end in `Handover::switch_downlink`, where the old downlink's end is known. That is not built.
+
+A gateway's crash costs 40 driven robots the same as before, in 4 seeds: the longest gap of commands is 124 to 126 ms against 119 to 129, and that of video 143 to 149 against 143 to 148.
 
 A late outcome and a slowly returning lease, two more rows of release 0.4.0, were fixed before this work: see
 [bugs/N-expired-batch-waits-behind-sparse-ones.md](bugs/N-expired-batch-waits-behind-sparse-ones.md) and [bugs/A18-first-datagram-after-outage-waits.md](bugs/A18-first-datagram-after-outage-waits.md).
 
-`src/takeover` has about 6,750 lines, against 6,489 in release 0.4.0 and a goal of no growth. Streams removed 1,000. Observers, parked requests, the daemon for many robots and link reports added more.
+`src/takeover` has 6,777 lines, against 6,489 in release 0.4.0 and a goal of no growth. Streams removed 1,000. Observers, parked requests, the daemon for many robots and link reports added more.
 
 **Tests that streams changed.** They delete those of deleted mechanisms: `successor_queue_test`, `deferred_batch_test`, `RelayReceiverTest`, `DeferredMessageTest`, and the `RelayTest`s of barriers,
 `RelayedGap`, withheld requests, placeholders and deferral. `stream_test.cpp` (12 tests) replaces their claims about order and gaps. **No unit test replaces the epoch cases of `RelayReceiverTest`**, which are now in

@@ -20,6 +20,8 @@ A parked request is a subscription and nothing more, because it may be 70 s old.
 - **Seed 5,255.** An observer that was paused for the first 3 s missed every answer. The answers now continue until it responds, without the datagrams.
 - **Seed 5,897.** The gateway hid the session from the holder, because the parked request had that of an earlier takeover. The holder gave up its lease. The name alone now decides.
 
+On real daemons, 1,000 idle operators cost a gateway 0.13 core, against a goal of 0.1.
+
 ## Fan-out
 
 A batch is encoded once, and its bytes are shared. It names its robot by a 56-bit hash of the name and the instance, which the gateway computes: a name would not fit a 1,358-byte MTU,
