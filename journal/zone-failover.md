@@ -31,6 +31,24 @@ A driven robot pings while it probes its standby, and no longer waits for its sl
 
 The rows with and without labels show what the order gains beyond the pings.
 
+## Tails
+
+The scenario with labels reached 206 ms in one of four seeds. A wrong guess was the tolerance for late answers: halving that changed nothing. A trace showed a robot that waited for the 14
+answers of a lossy link, because any false alarm in the last second selected that rule, and modems cause about one per second. Their grants also bunch the probes into few answers.
+
+| Longest command gap, ms | Of 225 failovers | Of 412 |
+| --- | --- | --- |
+| Before | 200 | 200 |
+| Longer trains, and the strict rule after two false alarms in 3 s | 189 | |
+| **Longer trains, and the strict rule after a false alarm of 12 ms or more** | | 181 |
+
+Driven robots did not move in 2.5 robot-hours each at 30%, at 50% and at 20% bursty loss.
+
+Those brief alarms also used up the rate limit of the first wave, and the time that a far region needs for its reply counted as a coverage gap. Correcting both (not separated) took the loss
+of a region that is 36 ms nearer from 495-528 to 398-405 ms. If the survivors are 66 ms farther, it is 530 to 540 ms: a ping, the handshake, the activation with the first command, and the operator's leg each take a round trip.
+
+With 30,000 robots, of which 620 go to each surviving worker, the slowest needs 880 ms. A worker answers 2,000 handshakes per second. With 260 per worker it is 365 ms.
+
 ## The survivors' load
 
 A count of one survivor's packets, with 100 arriving robots and 82% of its capacity in use before, showed 75 probes per robot, each with a reply. That was more
