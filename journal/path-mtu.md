@@ -16,8 +16,25 @@ search and 16 consecutive rounds in which size n passes and n + 1 fails.
 limit was lowered wrongly in 1,000 runs at 30% loss each way, or in 500 runs that lose 90% of the
 large packets and no small ones.
 
+## The size of Data packets
+
+Data used the interface's MTU until the search had ended, so an operator's VPN froze the video for 1.15 s. It now exceeds 1,232 bytes only up to a size that
+has passed, and a new IP address of the peer resets that size. The pause is 0.05 s. Percent missed in a connection's first 4 s, without ICMP, 20 seeds:
+
+| MTU; payload | Before | After |
+| --- | --- | --- |
+| 1,500; 1,200 or 1,400 | 0 | 0, with the same p99 latency |
+| 1,420 or 1,280; 1,400 | 41 | 0 |
+| 1,280; 1,200 | 42 | 5.1 |
+
+The last row is the price of one exception: on a new path, datagrams of up to 1,200 bytes are probes themselves, until two probes have failed and no such datagram has passed.
+Splitting them too, with the first probe sent at once, misses nothing there. But it doubles the packets of every robot's first round trip, also when hundreds fail over to one gateway,
+and five simulator tests then fell just outside their limits. We did not establish whether that was chance.
+
 ## What failed
 
+- **Resetting the size when the peer challenges this end's address.** A robot changes its source port when it suspects throttling, so behind a policer it split
+  every datagram, and 2 to 8% of the transmitted ones were lost. A sender whose own address changes relies on its device's MTU, ICMP and the black hole detection.
 - **A search that could descend to the reference's own size.** With 90% loss of large packets, as
   behind a full queue, seed 3 lowered the limit to 64 bytes. The search now stops at an MTU of 576,
   where the confirming reference is itself large.

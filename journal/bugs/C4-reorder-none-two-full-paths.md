@@ -41,3 +41,8 @@ forces a choice between losses and the rate of one link. Below that, the remaini
 ## Cost
 
 Against 0.3.0, the first row's median latency is 55 ms instead of 47.
+
+## An attempt to delete it
+
+[Without the interleaving](../patches/no-interleaving.patch), the sender is about 55 lines smaller, and the test's scenario has 76% on time instead of 99%.
+On 60 random loads that need two paths, removing all compensation for `--reorder none` raised the misses from 16 to 31%, and those of control from 7 to 44%. It stays.

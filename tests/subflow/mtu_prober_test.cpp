@@ -56,6 +56,33 @@ TEST(MtuProberTest, OneRoundValidatesOrdinaryPath) {
   EXPECT_EQ(path.prober.get_next_timeout(), kNever);
 }
 
+TEST(MtuProberTest, DataExceedsBaseSizeOnlyOnceItIsValidatedForTheRoute) {
+  ProbedPath path;
+  EXPECT_EQ(path.prober.get_data_size(), MtuProber::kUnvalidatedLimit);
+  path.advance_time(kRtt + 5ms);
+  EXPECT_EQ(path.prober.get_data_size(), kMaxPacketSize);
+  path.max_size = 1392;
+  path.prober.handle_route_change(path.now);
+  EXPECT_EQ(path.prober.get_tentative_size(), 0U);
+  for (int step = 0; step < 600; ++step, path.advance_time(5ms)) {
+    ASSERT_LE(path.prober.get_data_size(), path.max_size) << step;
+    ASSERT_GE(path.prober.get_data_size(), MtuProber::kUnvalidatedLimit) << step;
+  }
+  EXPECT_EQ(path.prober.get_data_size(), path.max_size);
+}
+
+TEST(MtuProberTest, TentativeSizeEndsAfterTwoFailuresUnlessDataHasPassed) {
+  for (const bool has_data_passed : {false, true}) {
+    ProbedPath path{.max_size = 1252};
+    EXPECT_EQ(path.prober.get_tentative_size(), MtuProber::kTentativeLimit);
+    if (has_data_passed) {
+      path.prober.confirm_tentative_size();
+    }
+    path.advance_time(3 * kRtt);
+    EXPECT_EQ(path.prober.get_tentative_size(), has_data_passed ? MtuProber::kTentativeLimit : 0);
+  }
+}
+
 TEST(MtuProberTest, FindsEveryLimitExactly) {
   for (std::size_t size = 548; size < kMaxPacketSize; ++size) {
     ProbedPath path{.max_size = size};

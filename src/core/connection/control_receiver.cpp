@@ -133,7 +133,7 @@ void handle_route_change(TimePoint now, ConnectionState& state, Path& path,
   const bool has_new_ip = packet.route.remote.ip != path.routes.get_route().remote.ip;
   if (path.routes.handle_candidate(now, packet.route, number, token, state.random)) {
     if (has_new_ip) {
-      path.mtu.restart_search(now);
+      path.mtu.handle_route_change(now);
     }
     state.paths.update_path(now, path);
   }

@@ -106,6 +106,10 @@ std::optional<Transmit> poll_mtu_probe(TimePoint now, ConnectionState& state, Pa
       (path.mtu.is_unanswered() && !state.paths.is_responsive(now, path))) {
     return std::nullopt;
   }
+  constexpr std::size_t kMinIpv6Mtu = 1280;
+  if (state.transfer.get_largest_passed_size(path.identity.get_slot()) > kMinIpv6Mtu) {
+    path.mtu.confirm_tentative_size();
+  }
   const Duration rtt = state.paths.get_rtt(path);
   const auto probe_size =
       path.mtu.poll_probe(now, rtt, path.machine.get_sequence().get_next_number());

@@ -71,7 +71,9 @@ void PathSet::update_path(TimePoint now, Path& path) {
   const path::PathProperties properties{.remote_address = path.routes.get_route().remote,
                                         .priority = path.priority,
                                         .is_metered = path.is_metered,
-                                        .max_packet_size = path.mtu.get_limit(),
+                                        .max_packet_size = path.mtu.get_data_size(),
+                                        .mtu_packet_size = path.mtu.get_limit(),
+                                        .tentative_packet_size = path.mtu.get_tentative_size(),
                                         .validated_packet_size = path.mtu.get_validated_size(),
                                         .local_path = path.routes.get_route().path};
   if (is_usable && was_in_service) {

@@ -16,8 +16,10 @@ struct PathProperties {
   SocketAddress remote_address;
   std::uint8_t priority = kDefaultPathPriority;
   bool is_metered = false;
-  /// The largest UDP payload that is not known to exceed the path MTU.
+  /// The largest UDP payload to send, and the largest that is not known to exceed the path MTU.
   std::size_t max_packet_size = kMaxPacketSize;
+  std::size_t mtu_packet_size = kMaxPacketSize;
+  std::size_t tentative_packet_size = 0;  ///< See MtuProber::get_tentative_size.
   /// The largest UDP payload that is known to pass. A larger datagram prefers another path.
   std::size_t validated_packet_size = 0;
   PathId local_path{};

@@ -12,7 +12,7 @@ void Fragmenter::take_payload(TimePoint now, ChannelQueue& channel, const path::
   packet.record.send_id = batch.next_send_id;
   Payload& payload = packet.payload;
   payload = channel.get_remaining_payload();
-  if (batch.offset > 0 || payload.size() > path.get_max_payload_size()) {
+  if (batch.offset > 0 || payload.size() > path.fit_payload_size(payload.size())) {
     if (batch.offset == 0) {
       batch.message_number = next_message_number_++;
       batch.message_slots.reset();

@@ -38,6 +38,12 @@ void MtuProber::restart_search(TimePoint now) {
   }
 }
 
+void MtuProber::handle_route_change(TimePoint now) {
+  validated_size_ = passed_size_ = tentative_size_ = 0;
+  verify_limit(now, limit_);
+  next_time_ = now;
+}
+
 bool MtuProber::set_max_size(TimePoint now, std::size_t max_size) {
   const std::size_t previous_size = std::exchange(max_size_, max_size);
   if (max_size == previous_size) {
@@ -60,6 +66,7 @@ void MtuProber::verify_limit(TimePoint now, std::size_t limit) {
   }
   end_round();
   previous_trial_.reset();
+  passed_size_ = std::min({passed_size_, limit_, limit});
   limit_ = limit;
   upper_bound_ = limit;
   validated_size_ = std::min(validated_size_, limit);
@@ -128,6 +135,7 @@ void MtuProber::handle_success(TimePoint now, std::size_t size) {
   next_time_ = now;
   lower_bound_ = size;
   validated_size_ = size;
+  passed_size_ = std::max(passed_size_, size);
   limit_ = std::max(limit_, size);
   if (size == max_size_ || size == reported_limit_ || (phase_ == Phase::verify && size == limit_)) {
     finish_search(now);
@@ -143,6 +151,7 @@ void MtuProber::handle_failure(TimePoint now) {
   ++failure_count_;
   if (phase_ == Phase::verify && failure_count_ == kInvalidationFailureCount) {
     validated_size_ = base_size_;
+    tentative_size_ = is_tentative_size_confirmed_ ? tentative_size_ : 0;
   }
   if (phase_ == Phase::search ||
       (phase_ == Phase::verify && failure_count_ == kVerifyFailureCount)) {

@@ -31,12 +31,23 @@ class MtuProber {
   static constexpr std::size_t kMinLimit =
       wire::kMinFragmentSize + wire::kFragmentOverhead + wire::kDataPacketOverhead;
 
+  /// What an MTU of 1,280 leaves with IPv6. Larger packets need a probe first (RFC 8899's
+  /// BASE_PLPMTU).
+  static constexpr std::size_t kUnvalidatedLimit = 1232;
+  /// On a new path, a datagram of 1,200 bytes is a probe itself. Splitting all of them for as long
+  /// as congestion drops the probes would worsen it (journal/path-mtu.md).
+  static constexpr std::size_t kTentativeLimit = 1200 + wire::kDataPacketOverhead;
+
   /// The limit starts optimistically at `max_size`. The first round is due at `start_time`.
   MtuProber(TimePoint start_time, std::size_t max_size);
 
   /// Verifies the limit again, unless that is in progress. Congestion also causes restarts, so they
   /// take effect at most once per second.
   void restart_search(TimePoint now);
+  /// Forgets what was validated, because the packets take another route from now on.
+  void handle_route_change(TimePoint now);
+  /// Notes that a Data packet above the minimum MTU of IPv6 has passed.
+  void confirm_tentative_size() { is_tentative_size_confirmed_ = true; }
   /// Sets what the interface's MTU allows. Returns true if that is a change.
   bool set_max_size(TimePoint now, std::size_t max_size);
   /// Lowers the limit at once, because this host refuses packets above `size`.
@@ -64,6 +75,12 @@ class MtuProber {
   }
   /// Returns the largest size that is known to pass.
   [[nodiscard]] std::size_t get_validated_size() const { return validated_size_; }
+  /// Returns the largest size for Data packets.
+  [[nodiscard]] std::size_t get_data_size() const {
+    return std::min(limit_, std::max(passed_size_, kUnvalidatedLimit));
+  }
+  /// Returns a size up to which a datagram needs no fragments although it exceeds that, or 0.
+  [[nodiscard]] std::size_t get_tentative_size() const { return std::min(limit_, tentative_size_); }
 
  private:
   enum class Phase : std::uint8_t { verify, search, confirm, raise };
@@ -84,6 +101,11 @@ class MtuProber {
   std::size_t max_size_;
   std::size_t limit_;
   std::size_t validated_size_ = 0;
+  /// The largest size that has ever passed on this route. Failures may be due to congestion, which
+  /// smaller packets would worsen, so only `limit_` overrides it.
+  std::size_t passed_size_ = 0;
+  std::size_t tentative_size_ = kTentativeLimit;
+  bool is_tentative_size_confirmed_ = false;
   std::size_t base_size_ = kAssumedLimit;  ///< Losses below it have another cause.
   /// The bounds of the search: `lower_bound_` has passed, and `upper_bound_ + 1` has failed.
   std::size_t lower_bound_ = kAssumedLimit;

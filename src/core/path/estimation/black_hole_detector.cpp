@@ -14,6 +14,7 @@ constexpr std::size_t kBlackHoleSmallPacketCount = 8;
 }  // namespace
 
 void BlackHoleDetector::handle_acknowledged(std::size_t size) {
+  largest_passed_size_ = std::max(largest_passed_size_, size);
   if (size >= smallest_lost_size_) {
     loss_count_ = 0;
   } else if (++small_packet_count_ * loss_count_ * loss_count_ >= kBlackHoleSmallPacketCount) {
