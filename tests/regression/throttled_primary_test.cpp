@@ -20,8 +20,9 @@ traffic = [{peer = "operator", direction = "down", channel = 1, priority = "high
 /// Applies `action` to the gateway of 12 robots. They have a path with the settings `primary`, and
 /// a good one with `good_priority`.
 Report simulate_gateway_change(std::string_view action, std::string_view primary, int good_priority,
-                               std::string_view traffic) {
-  const std::string text = fmt::format(R"(duration_s = 12
+                               std::string_view traffic, int duration_s = 12, int seed = 1) {
+  const std::string text = fmt::format(R"(duration_s = {}
+seed = {}
 warmup_s = 7
 robots = 12
 gateways = 2
@@ -30,7 +31,7 @@ event = [{{at_s = 0, path = "good", action = "set_priority", value = {}}},
          {{at_s = 0, until_s = 4, gateway = 1, action = "drain"}},
          {{at_s = 8, gateway = 0, action = "{}"}}]
 {})",
-                                       primary, good_priority, action, traffic);
+                                       duration_s, seed, primary, good_priority, action, traffic);
   return Report{scenario::parse_scenario(text, "throttled.toml").value()};
 }
 
@@ -43,9 +44,10 @@ TEST(ThrottledPrimaryTest, DrainLosesNoDownlinkDatagram) {
 }
 
 TEST(ThrottledPrimaryTest, DrainLosesNoDatagramOfDrivenRobot) {
-  for (const int priority : {1, 2}) {
+  // With priority 2, the run ends before the traffic returns to the primary, 3 s after the move.
+  for (const auto& [priority, duration_s] : {std::pair{1, 12}, std::pair{2, 11}}) {
     const Report report = simulate_gateway_change("drain", "delay_ms = 50, rate_mbps = 0.5",
-                                                  priority, kCommandAndVideoTraffic);
+                                                  priority, kCommandAndVideoTraffic, duration_s);
     EXPECT_GE(report.get_number("/takeovers/planned_moves"), 12);
     EXPECT_EQ(report.get_number("/takeovers/accepted_and_lost"), 0) << "priority " << priority;
   }
@@ -110,6 +112,19 @@ TEST(ThrottledPrimaryTest, NarrowerStandbyDoesNotReplaceFullSlowPrimary) {
   const double accepted_count = report.get_number("/offered") - report.get_number("/refused");
   EXPECT_GE(report.get_on_time_ratio() * report.get_number("/offered"),
             kPromisedRatio * accepted_count);
+}
+
+TEST(OpenThrottledPrimaryIssueTest, ReturnToPrimaryAfterDrainLosesNoVideo) {
+  // About one seed in five fails, so the first one that does ends a long series.
+  double lost_count = 0;
+  for (int seed = 1; seed <= 40 && lost_count == 0; ++seed) {
+    lost_count = simulate_gateway_change("drain", "delay_ms = 50, rate_mbps = 0.5", 2,
+                                         kCommandAndVideoTraffic, 12, seed)
+                     .get_number("/takeovers/accepted_and_lost");
+  }
+  ASSERT_LE(lost_count, 5) << "worse than the known issue";
+  expect_known_issue("A planned move loses datagrams beside a throttled primary", lost_count == 0,
+                     fmt::format("{} datagrams were lost", lost_count));
 }
 
 TEST(OpenThrottledPrimaryIssueTest, DrainLosesNoCommandAt128Kbps) {
