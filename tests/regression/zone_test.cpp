@@ -158,7 +158,7 @@ TEST(ZoneTest, HandshakesTakeTheProcessorOfALimitedGateway) {
 
 /// Simulates an operator that reaches only `zone` of three from 3 s on.
 Report simulate_partition(int zone, std::string_view start_key) {
-  return simulate_text(fmt::format(R"(duration_s = 7
+  const std::string text = fmt::format(R"(duration_s = 7
 warmup_s = 2
 gateways = 12
 zone = [{{name = "a", gateways = [0, 4]}}, {{name = "b", gateways = [4, 8]}},
@@ -168,8 +168,9 @@ operator = [{{name = "driver", delay_ms = 15{}}}]
 traffic = [{{direction = "down", peer = "operator", rate_pps = 50}}, {{peer = "operator", rate_pps = 50}}]
 event = [{{at_s = 3, operator = "driver", gateways = [{}, {}], state = "blackhole"}},
          {{at_s = 3, operator = "driver", gateways = [{}, {}], state = "blackhole"}}])",
-                                   start_key, (zone + 1) % 3 * 4, (zone + 1) % 3 * 4 + 4,
-                                   (zone + 2) % 3 * 4, (zone + 2) % 3 * 4 + 4));
+                                       start_key, (zone + 1) % 3 * 4, (zone + 1) % 3 * 4 + 4,
+                                       (zone + 2) % 3 * 4, (zone + 2) % 3 * 4 + 4);
+  return Report{scenario::parse_scenario(text, "partition.toml").value()};
 }
 
 TEST(ZoneTest, OperatorThatLosesTwoOfThreeZonesCommandsAgainWithinOneSecond) {
