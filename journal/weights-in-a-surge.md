@@ -29,6 +29,10 @@ Each row adds to the previous one. The seeds differ between rows, so each cell h
 The last row restores fairness: with the small fall everywhere, Jain's index at a shared tower fell from 0.986 to 0.980, and it is now 0.985.
 The deep reduction before a limit's end is what shows every sender the base delay.
 
+**That has a price in tight cells.** On new seeds, the final build missed 0.09% of the last second in 20 cells and in 80 random surges, and none of them over 0.5%.
+Another 20 random surges had one with 11%. But 14 of 80 tight cells missed over 0.5% (mean 2.3%; before all changes 10 to 19%), against 3 of 80 (mean 0.3%) with the small fall everywhere.
+Counting it up to a confidence of 2 did not help. A rule that has both is open.
+
 ## What failed
 
 | Attempt | Result |
