@@ -54,3 +54,8 @@ The excess is over 1,200 lines, and all rows after the first two have 1,000. So 
 - **The receiver's link meter** (15 lines) against a fixed spacing: inconclusive on two seeds.
 - **The three minimum-delay filters** are one class with three windows. Without the shortest, no more targets were missed, but it is only three lines.
 - **The loss ratio since the losses began** (12 lines) changed nothing here. It decides how soon a lossy primary path yields to a secondary one, which these scenarios hardly test.
+
+## A second attempt
+
+Fair channels, the hold for any packet and the validation of sizes added about 200 lines to `src/core/send`, and the goal of 150 fewer was missed.
+The only large candidate, the compensation for `--reorder none`, [doubles that option's misses](bugs/C4-reorder-none-two-full-paths.md) when it is removed.
