@@ -156,8 +156,12 @@ The traced ones are of a connection's first seconds, when it knows less than the
 | 1,006,656 | With 21 ms of jitter, the new connection refuses a small datagram behind a message | None. It passes since other changes shifted its draws |
 | 1,001,632 | The new gateway's first datagram took 20 ms longer than planned, and forced the switch 1 ms early | The release margin is 10 ms instead of 15. It passes |
 
-If the last command through the old gateway is lost, those through the new one wait until 10 ms before their deadline: a gap of 140 to 158 ms in 4 of 180 moves at 2% loss, as a model that
-simulated zones found. The wait should end in `Handover::switch_downlink`, where the old downlink's end is known. That is not built.
+If the last command through the old gateway was lost, those through the new one waited until 10 ms before their deadline: a gap of 140 to 158 ms in 4 of 180 moves at 2% loss, as a model that
+simulated zones found. The wait now ends with `Handover::switch_downlink`, after which the old connection delivers nothing, so no slow predecessor is given up. With 40 driven robots and 5% loss
+before the drained gateway, 4 of 7 seeds had a gap of 130 ms, and now the longest is 60 ms.
+
+**Bursts remain.** With an outage of the operator's leg for 20 ms in every 110, the longest gap is 89 to 296 ms in 6 seeds, the same before and after. Presumably the request that ends the old
+gateway's downlink is lost with the command, and the next one follows 100 ms later. That is not traced, and does not explain a gap above one lifetime. Repeating the request sooner is not tried.
 
 A gateway's crash costs 40 driven robots the same as before, in 4 seeds: the longest gap of commands is 124 to 126 ms against 119 to 129, and that of video 143 to 149 against 143 to 148.
 

@@ -175,6 +175,9 @@ class RobotAdapter final : public EndpointAdapter<InternalRobot, robot::RobotCor
   [[nodiscard]] bool awaits_old_applications() const override {
     return get_core().awaits_old_applications();
   }
+  [[nodiscard]] bool has_old_downlink_ended() const override {
+    return get_core().has_old_downlink_ended();
+  }
   void set_move_permitted(bool is_permitted) override {
     get_core().set_move_permitted(is_permitted);
     flush();

@@ -71,6 +71,8 @@ class InternalRobot : public InternalEndpoint<Robot> {
   /// In a planned move, a robot with a relay delay receives from both gateways at once. Returns
   /// true if a datagram of the old gateway's applications may then still follow.
   [[nodiscard]] virtual bool awaits_old_applications() const = 0;
+  /// Returns true after a planned move, once no datagram of the old gateway can follow.
+  [[nodiscard]] virtual bool has_old_downlink_ended() const = 0;
   /// While `is_permitted` is false, the preparation of a planned move lasts up to 3 s.
   virtual void set_move_permitted(bool is_permitted) = 0;
   /// Returns true if an accepted datagram has been neither transmitted nor refused.

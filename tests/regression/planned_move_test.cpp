@@ -603,6 +603,42 @@ event = [{at_s = 3, until_s = 5.9, gateway = 0, action = "drain"}, {at_s = 6, ga
   EXPECT_EQ(report.get_number("/takeovers/unplanned_resets"), 0);
 }
 
+/// Drains a gateway of driven robots at 3 s, beside `loss_events`. Returns the longest gap of
+/// commands in milliseconds.
+double measure_command_gap_in_lossy_move(int robot_count, std::string_view loss_events) {
+  const Report report = simulate_text(fmt::format(R"(duration_s = 4.5
+robots = {}
+gateways = 2
+path = [{{name = "a", delay_ms = 15}}]
+operator = [{{name = "driver", delay_ms = 10}}]
+traffic = [{{direction = "down", peer = "operator", priority = "high", rate_pps = 50, size_bytes = 100}},
+           {{peer = "operator", rate_pps = 50, size_bytes = 100}}]
+event = [{} {{at_s = 3, gateway = 0, action = "drain"}}])",
+                                                  robot_count, loss_events));
+  EXPECT_GE(report.get_number("/takeovers/planned_moves"), 5);
+  return report.get_number("/takeovers/commands/longest_gap_ms/max");
+}
+
+TEST(PlannedMoveTest, LostCommandDelaysSuccessorsOnlyUntilOldDownlinkEnds) {
+  EXPECT_LT(
+      measure_command_gap_in_lossy_move(
+          20, "{at_s = 2.9, until_s = 4.5, gateway = 0, direction = 'up', loss_percent = 5},"),
+      100);
+}
+
+TEST(PlannedMoveTest, BurstLossOnOperatorLegCausesShortGap) {
+  std::string outages;
+  for (int start_ms = 3000; start_ms < 4000; start_ms += 110) {
+    outages += fmt::format(
+        "{{at_s = {:.2f}, until_s = {:.2f}, operator = 'driver', direction = 'up', "
+        "loss_percent = 100}},",
+        start_ms / 1000.0, (start_ms + 20) / 1000.0);
+  }
+  const double gap_ms = measure_command_gap_in_lossy_move(24, outages);
+  expect_known_issue("A burst of loss pauses commands in a planned move", gap_ms < 120,
+                     fmt::format("a gap of {} ms", gap_ms));
+}
+
 /// Commands and messages together take 70% of each robot's link.
 Report simulate_move_beside_downlink_messages() {
   return simulate_text(R"(duration_s = 6

@@ -66,6 +66,17 @@ TEST_F(StreamTest, DatagramOfNewRouteWaitsForPredecessorOnOldRoute) {
   EXPECT_THAT(output, ElementsAre("1:0", "1:1"));
 }
 
+TEST_F(StreamTest, EndOfOldRouteReleasesOnlyCompleteBatches) {
+  send_datagram(kOldRoute);
+  receive_datagram(send_datagram(kNewRoute));
+  const std::vector<Datagram> batch = send_batch(kNewRoute, 2, kCommandOptions);
+  receive_datagram(batch[0]);
+  receiver.abandon_other_routes(now);
+  EXPECT_THAT(output, ElementsAre("gap 1", "1:1"));
+  receive_datagram(batch[1]);
+  EXPECT_THAT(output, ElementsAre("gap 1", "1:1", "1:2", "1:3"));
+}
+
 TEST_F(StreamTest, CommandDoesNotWaitForMessageOfAnotherChannel) {
   const Datagram message = send_datagram(kOldRoute, kMessageOptions);
   receive_datagram(send_datagram(kNewRoute));

@@ -34,6 +34,10 @@ class Handover {
   /// Returns true if the old session, which delivers beside the new one, may still have a datagram
   /// of its gateway's applications.
   [[nodiscard]] bool awaits_old_applications() const;
+  /// Returns true if the latest move's new session exists, and its old one delivers nothing more.
+  [[nodiscard]] bool has_old_downlink_ended() const {
+    return downlink_end_time_ == kNever && sessions_.find_session(new_id_) != nullptr;
+  }
   [[nodiscard]] bool is_active() const { return get_next_timeout() != kNever; }
   [[nodiscard]] TimePoint get_next_timeout() const {
     return std::min(

@@ -116,6 +116,9 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   [[nodiscard]] bool awaits_old_applications() const override {
     return connector_.get_handover().awaits_old_applications();
   }
+  [[nodiscard]] bool has_old_downlink_ended() const override {
+    return connector_.get_handover().has_old_downlink_ended();
+  }
   void set_move_permitted(bool is_permitted) override {
     connector_.set_move_permitted(is_permitted);
   }

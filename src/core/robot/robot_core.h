@@ -106,6 +106,8 @@ class RobotCore : public InitiatorCore {
   virtual void set_move_permitted(bool is_permitted) = 0;
   /// See Handover::awaits_old_applications.
   [[nodiscard]] virtual bool awaits_old_applications() const = 0;
+  /// See Handover::has_old_downlink_ended.
+  [[nodiscard]] virtual bool has_old_downlink_ended() const = 0;
   /// Emits LossHint events for datagrams of the current connection, if that has `epoch`.
   virtual void report_loss(TimePoint now, Epoch epoch, SequenceNumber first_sequence,
                            std::uint64_t count) = 0;

@@ -96,6 +96,9 @@ void LeaseServer::write_command(const Delivery& delivery) {
 }
 
 void LeaseServer::handle_timeout(TimePoint now) {
+  if (commands_.get_next_timeout() != kNever && robot_.has_old_downlink_ended()) {
+    commands_.abandon_other_routes(now);
+  }
   commands_.handle_timeout(now);
   writer_.handle_timeout(now);
 }

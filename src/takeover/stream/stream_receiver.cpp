@@ -89,6 +89,17 @@ void StreamReceiver::handle_progress(TimePoint now, std::span<const SubstreamPro
   expected_channels_ = expected_channels;
 }
 
+void StreamReceiver::abandon_other_routes(TimePoint now) {
+  for (const SubstreamId id : waiting_substreams_) {
+    Substream& substream = substreams_.at(id);
+    if (!substream.held.empty() &&
+        substream.lost_end < substream.held.rbegin()->second.awaited_end) {
+      substream.lost_end = substream.held.rbegin()->second.awaited_end;
+      advance_substream(now, substream, 0);
+    }
+  }
+}
+
 void StreamReceiver::release_datagrams(TimePoint now, TimePoint horizon) {
   if (horizon < next_timeout_) {
     return;

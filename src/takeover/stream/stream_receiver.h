@@ -41,6 +41,9 @@ class StreamReceiver {
   void handle_timeout(TimePoint now) { release_datagrams(now, now); }
   /// Ends the waits of all held datagrams.
   void flush_datagrams(TimePoint now) { release_datagrams(now, kNever); }
+  /// Ends the held datagrams' waits for other routes, which must deliver nothing more. A batch
+  /// still waits for its own end.
+  void abandon_other_routes(TimePoint now);
   /// Makes a gap of the held datagrams, and starts another stream. The gaps of `expected_channels`
   /// start at index 0, as all do at first.
   void reset_stream(const ChannelSet& expected_channels);
