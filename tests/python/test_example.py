@@ -1,4 +1,5 @@
 import os
+import re
 import subprocess
 import sys
 
@@ -11,6 +12,8 @@ def test_loopback_example_echoes_after_its_path_failure(pytestconfig):
         stderr=subprocess.STDOUT,
         text=True,
     )
-    lines = output.splitlines()
+    # In development mode, asyncio also reports a callback during which the host has stalled.
+    lines = [line for line in output.splitlines()
+             if not re.fullmatch(r"Executing <.*> took [\d.]+ seconds", line)]
     assert len(lines) == 10, output
     assert any("echoed" in line for line in lines[5:]), output

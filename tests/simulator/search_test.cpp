@@ -209,7 +209,8 @@ TEST(SearchSeedTest, NothingIsLostAfterPlannedMoveOnTwoPathsWithLittleSlack) {
 
 TEST(SearchSeedTest, NothingIsLostInPlannedMoveWithJitter) {
   std::string failures;
-  for (const std::uint64_t seed : {1'002'960, 3'000'852, 3'001'976, 5'800'104, 74'001'732, 74'002'176}) {
+  for (const std::uint64_t seed :
+       {1'002'960, 3'000'852, 3'001'976, 5'800'104, 74'001'732, 74'002'176}) {
     failures += find_failure_with_operators(seed);
   }
   expect_known_issue("A datagram can be lost shortly after a planned move", failures.empty(),
