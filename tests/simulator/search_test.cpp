@@ -271,6 +271,18 @@ TEST(SearchSeedTest, PlannedMoveRefusesNoDatagramThatCouldWait) {
                      failure);
 }
 
+TEST(SearchSeedTest, NewConnectionRefusesNoDatagramBehindLongMessage) {
+  const std::string text =
+      generate_search_scenario({.has_operators = true, .has_observers = true}, 16).text;
+  const auto examples =
+      simulate_scenario(scenario::parse_scenario(text, "move.toml").value(), {.thread_count = 1})
+          .value()
+          .at("violation_examples");
+  ASSERT_EQ(examples.size(), examples.count("planned_move_loss")) << examples;
+  expect_known_issue("A planned move can refuse a datagram that could have waited",
+                     examples.empty(), examples.dump());
+}
+
 TEST(SearchSeedTest, LifetimeFromNearerGatewayKeepsQueueOfMessageShort) {
   expect_no_failures_with_operators({7'300'588, 20'001'708, 20'011'564, 20'014'124});
 }
