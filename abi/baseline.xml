@@ -1,11 +1,18 @@
 <abi-corpus version='2.1'>
   <elf-variable-symbols>
+    <elf-symbol name='mpdgram_client_acquire_lease_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_client_check_attachment_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_client_find_peer_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_client_is_gateway_client_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_observe_robot_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_release_lease_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_report_path_queue_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_client_request_rate_share_sized_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_client_send_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_client_send_batch_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_set_path_available_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_set_path_priority_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_client_unobserve_robot_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_close_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_derive_public_key_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_destroy_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -21,6 +28,7 @@
     <elf-symbol name='mpdgram_gateway_set_signed_list_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_gateway_set_weight_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_generate_private_key_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='mpdgram_get_access_state_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_get_congestion_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_get_descriptor_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_get_drop_reason_name_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -65,6 +73,9 @@
     <elf-symbol name='mpdgram_robot_set_profile_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_robot_set_weight_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='mpdgram_save_private_key_MPDGRAM_2' size='8' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_ACCESS_ACTIVE' size='130' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_ACCESS_NONE' size='128' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_ACCESS_PENDING' size='129' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_CODE_ADDRESS_IN_USE' size='133' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_CODE_ADDRESS_UNAVAILABLE' size='134' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_CODE_ALREADY_EXISTS' size='131' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -97,9 +108,11 @@
     <elf-symbol name='value_of_MPDGRAM_ERROR_INVALID_ARGUMENT' size='126' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_ERROR_NOT_FOUND' size='125' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_ERROR_OUT_OF_MEMORY' size='124' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_EVENT_ACCESS_CHANGE' size='139' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_CONNECTED' size='128' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_GAP' size='132' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_LEASE_CHANGE' size='136' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
+    <elf-symbol name='value_of_MPDGRAM_EVENT_LINK_QUALITY' size='140' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_LOSS_HINT' size='137' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_OUTCOME' size='133' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
     <elf-symbol name='value_of_MPDGRAM_EVENT_PATH_TABLE' size='135' type='object-type' binding='global-binding' visibility='default-visibility' is-defined='yes'/>
@@ -393,7 +406,7 @@
         <var-decl name='forwarded' type-id='9c313c2d' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_event' size-in-bits='960' is-struct='yes' visibility='default' id='b28eb118'>
+    <class-decl name='mpdgram_event' size-in-bits='1152' is-struct='yes' visibility='default' id='b28eb118'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
       </data-member>
@@ -447,6 +460,18 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='896'>
         <var-decl name='is_forwarded' type-id='c894953d' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='928'>
+        <var-decl name='lease' type-id='e7e29331' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='960'>
+        <var-decl name='observation' type-id='e7e29331' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='1024'>
+        <var-decl name='error' type-id='80f4b756' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='1088'>
+        <var-decl name='link_quality' type-id='7a27b09f' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_gateway_address' size-in-bits='320' is-struct='yes' visibility='default' id='ba0581d1'>
@@ -533,6 +558,23 @@
         <var-decl name='revoked_key_count' type-id='b59d7dce' visibility='default'/>
       </data-member>
     </class-decl>
+    <class-decl name='mpdgram_link_quality' size-in-bits='320' is-struct='yes' visibility='default' id='59c5a14e'>
+      <data-member access='public' layout-offset-in-bits='0'>
+        <var-decl name='paths' type-id='f1d86ce1' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='64'>
+        <var-decl name='path_count' type-id='b59d7dce' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='128'>
+        <var-decl name='bits_per_second' type-id='9c313c2d' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='192'>
+        <var-decl name='robot_rtt_ns' type-id='9da381c4' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='256'>
+        <var-decl name='operator_rtt_ns' type-id='9da381c4' visibility='default'/>
+      </data-member>
+    </class-decl>
     <class-decl name='mpdgram_path_config' size-in-bits='512' is-struct='yes' visibility='default' id='f5941b56'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
@@ -560,6 +602,20 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='448'>
         <var-decl name='reads_socket_queue' type-id='c894953d' visibility='default'/>
+      </data-member>
+    </class-decl>
+    <class-decl name='mpdgram_path_quality' size-in-bits='256' is-struct='yes' visibility='default' id='f969bc49'>
+      <data-member access='public' layout-offset-in-bits='0'>
+        <var-decl name='name' type-id='80f4b756' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='64'>
+        <var-decl name='status' type-id='b06fe6cd' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='128'>
+        <var-decl name='rtt_ns' type-id='9da381c4' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='192'>
+        <var-decl name='loss_ratio' type-id='a0eb0f08' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_path_statistics' size-in-bits='1152' is-struct='yes' visibility='default' id='ca6a8003'>
@@ -776,7 +832,7 @@
         <var-decl name='refusal_reason' type-id='eede418c' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_statistics' size-in-bits='1024' is-struct='yes' visibility='default' id='bd9c7cdb'>
+    <class-decl name='mpdgram_statistics' size-in-bits='1088' is-struct='yes' visibility='default' id='bd9c7cdb'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='datagrams' type-id='ba247418' visibility='default'/>
       </data-member>
@@ -825,6 +881,9 @@
       <data-member access='public' layout-offset-in-bits='960'>
         <var-decl name='clock_steps' type-id='9c313c2d' visibility='default'/>
       </data-member>
+      <data-member access='public' layout-offset-in-bits='1024'>
+        <var-decl name='state_error' type-id='80f4b756' visibility='default'/>
+      </data-member>
     </class-decl>
     <class-decl name='mpdgram_subflow' size-in-bits='32' is-struct='yes' visibility='default' id='05a5d20e'>
       <data-member access='public' layout-offset-in-bits='0'>
@@ -853,6 +912,7 @@
     <typedef-decl name='__uint8_t' type-id='002ac4a6' id='c51d6389'/>
     <typedef-decl name='int32_t' type-id='33f57a65' id='3ff5601b'/>
     <typedef-decl name='int64_t' type-id='0c9942d2' id='9da381c4'/>
+    <typedef-decl name='mpdgram_access_state' type-id='8f92235e' id='e7e29331'/>
     <typedef-decl name='mpdgram_advertised_address' type-id='26809df8' id='c1f0eee1'/>
     <typedef-decl name='mpdgram_client_config' type-id='b25c0a8e' id='55cb3ae1'/>
     <typedef-decl name='mpdgram_congestion_kind' type-id='8f92235e' id='1817eb15'/>
@@ -867,8 +927,10 @@
     <typedef-decl name='mpdgram_gateway_address' type-id='ba0581d1' id='27cdec2a'/>
     <typedef-decl name='mpdgram_gateway_config' type-id='a92cab21' id='555913ec'/>
     <typedef-decl name='mpdgram_gateway_list' type-id='ccf5d32b' id='3899d63e'/>
+    <typedef-decl name='mpdgram_link_quality' type-id='59c5a14e' id='8f99e99f'/>
     <typedef-decl name='mpdgram_outcome' type-id='8f92235e' id='76b91b03'/>
     <typedef-decl name='mpdgram_path_config' type-id='f5941b56' id='6e9fa169'/>
+    <typedef-decl name='mpdgram_path_quality' type-id='f969bc49' id='c8591030'/>
     <typedef-decl name='mpdgram_path_statistics' type-id='ca6a8003' id='b54253d0'/>
     <typedef-decl name='mpdgram_path_status' type-id='8f92235e' id='b06fe6cd'/>
     <typedef-decl name='mpdgram_path_table' type-id='9383845c' id='dafd5efd'/>
@@ -932,8 +994,14 @@
     <pointer-type-def type-id='6e0b049c' size-in-bits='64' id='f1586a82'/>
     <qualified-type-def type-id='3899d63e' const='yes' id='94b59c2e'/>
     <pointer-type-def type-id='94b59c2e' size-in-bits='64' id='1de49a4c'/>
+    <qualified-type-def type-id='8f99e99f' const='yes' id='0cd62c6f'/>
+    <pointer-type-def type-id='0cd62c6f' size-in-bits='64' id='7a27b09f'/>
     <qualified-type-def type-id='6e9fa169' const='yes' id='27756cd9'/>
     <pointer-type-def type-id='27756cd9' size-in-bits='64' id='10da8289'/>
+    <qualified-type-def type-id='c8591030' const='yes' id='85a08b80'/>
+    <pointer-type-def type-id='85a08b80' size-in-bits='64' id='05bbdc9e'/>
+    <qualified-type-def type-id='05bbdc9e' const='yes' id='d911b011'/>
+    <pointer-type-def type-id='d911b011' size-in-bits='64' id='f1d86ce1'/>
     <qualified-type-def type-id='b54253d0' const='yes' id='894c4d00'/>
     <pointer-type-def type-id='894c4d00' size-in-bits='64' id='4d1d791e'/>
     <qualified-type-def type-id='4d1d791e' const='yes' id='6b826891'/>
@@ -1005,8 +1073,11 @@
     <pointer-type-def type-id='d98337ab' size-in-bits='64' id='d2f87eb7'/>
     <pointer-type-def type-id='49fd34bc' size-in-bits='64' id='62ca7fde'/>
     <pointer-type-def type-id='a0fe8b80' size-in-bits='64' id='27443dba'/>
+    <pointer-type-def type-id='bbb7ca8d' size-in-bits='64' id='6d715b61'/>
+    <pointer-type-def type-id='25da5e65' size-in-bits='64' id='aa45dc69'/>
     <pointer-type-def type-id='8b0e7092' size-in-bits='64' id='dac647dc'/>
     <pointer-type-def type-id='8b0e7093' size-in-bits='64' id='dac647dd'/>
+    <pointer-type-def type-id='c8af8ac7' size-in-bits='64' id='0ef472db'/>
     <pointer-type-def type-id='b3eeeb7e' size-in-bits='64' id='84bad4f8'/>
     <pointer-type-def type-id='edc4249f' size-in-bits='64' id='cee7d48b'/>
     <pointer-type-def type-id='d2b9721b' size-in-bits='64' id='5c2d84af'/>
@@ -1025,12 +1096,19 @@
     <pointer-type-def type-id='48b5725f' size-in-bits='64' id='eaa32e2f'/>
     <class-decl name='mpdgram_endpoint' is-struct='yes' visibility='default' is-declaration-only='yes' id='4f38bd61'/>
     <type-decl name='void' id='48b5725f'/>
+    <var-decl name='mpdgram_client_acquire_lease_MPDGRAM_2' type-id='aa45dc69' mangled-name='mpdgram_client_acquire_lease_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_acquire_lease_MPDGRAM_2'/>
     <var-decl name='mpdgram_client_check_attachment_MPDGRAM_2' type-id='06d3d5c5' mangled-name='mpdgram_client_check_attachment_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_check_attachment_MPDGRAM_2'/>
     <var-decl name='mpdgram_client_find_peer_MPDGRAM_2' type-id='a0624f50' mangled-name='mpdgram_client_find_peer_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_find_peer_MPDGRAM_2'/>
     <var-decl name='mpdgram_client_is_gateway_client_MPDGRAM_2' type-id='6bbfc57c' mangled-name='mpdgram_client_is_gateway_client_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_is_gateway_client_MPDGRAM_2'/>
+    <var-decl name='mpdgram_client_observe_robot_MPDGRAM_2' type-id='aa45dc69' mangled-name='mpdgram_client_observe_robot_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_observe_robot_MPDGRAM_2'/>
+    <var-decl name='mpdgram_client_release_lease_MPDGRAM_2' type-id='62ca7fde' mangled-name='mpdgram_client_release_lease_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_release_lease_MPDGRAM_2'/>
+    <var-decl name='mpdgram_client_report_path_queue_MPDGRAM_2' type-id='dac647dc' mangled-name='mpdgram_client_report_path_queue_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_report_path_queue_MPDGRAM_2'/>
     <var-decl name='mpdgram_client_request_rate_share_sized_MPDGRAM_2' type-id='4364de5d' mangled-name='mpdgram_client_request_rate_share_sized_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_request_rate_share_sized_MPDGRAM_2'/>
     <var-decl name='mpdgram_client_send_MPDGRAM_2' type-id='c1394fa9' mangled-name='mpdgram_client_send_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_send_MPDGRAM_2'/>
     <var-decl name='mpdgram_client_send_batch_MPDGRAM_2' type-id='e9ec249d' mangled-name='mpdgram_client_send_batch_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_send_batch_MPDGRAM_2'/>
+    <var-decl name='mpdgram_client_set_path_available_MPDGRAM_2' type-id='6d715b61' mangled-name='mpdgram_client_set_path_available_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_set_path_available_MPDGRAM_2'/>
+    <var-decl name='mpdgram_client_set_path_priority_MPDGRAM_2' type-id='0ef472db' mangled-name='mpdgram_client_set_path_priority_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_set_path_priority_MPDGRAM_2'/>
+    <var-decl name='mpdgram_client_unobserve_robot_MPDGRAM_2' type-id='62ca7fde' mangled-name='mpdgram_client_unobserve_robot_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_client_unobserve_robot_MPDGRAM_2'/>
     <var-decl name='mpdgram_close_MPDGRAM_2' type-id='d2f87eb7' mangled-name='mpdgram_close_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_close_MPDGRAM_2'/>
     <var-decl name='mpdgram_derive_public_key_MPDGRAM_2' type-id='8d11ee0a' mangled-name='mpdgram_derive_public_key_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_derive_public_key_MPDGRAM_2'/>
     <var-decl name='mpdgram_destroy_MPDGRAM_2' type-id='9351252c' mangled-name='mpdgram_destroy_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_destroy_MPDGRAM_2'/>
@@ -1046,6 +1124,7 @@
     <var-decl name='mpdgram_gateway_set_signed_list_MPDGRAM_2' type-id='62ca7fde' mangled-name='mpdgram_gateway_set_signed_list_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_set_signed_list_MPDGRAM_2'/>
     <var-decl name='mpdgram_gateway_set_weight_MPDGRAM_2' type-id='2d5b6c0f' mangled-name='mpdgram_gateway_set_weight_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_gateway_set_weight_MPDGRAM_2'/>
     <var-decl name='mpdgram_generate_private_key_MPDGRAM_2' type-id='008e56d3' mangled-name='mpdgram_generate_private_key_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_generate_private_key_MPDGRAM_2'/>
+    <var-decl name='mpdgram_get_access_state_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_access_state_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_access_state_name_MPDGRAM_2'/>
     <var-decl name='mpdgram_get_congestion_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_congestion_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_congestion_name_MPDGRAM_2'/>
     <var-decl name='mpdgram_get_descriptor_MPDGRAM_2' type-id='06d3d5c5' mangled-name='mpdgram_get_descriptor_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_descriptor_MPDGRAM_2'/>
     <var-decl name='mpdgram_get_drop_reason_name_MPDGRAM_2' type-id='8f576f9b' mangled-name='mpdgram_get_drop_reason_name_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_get_drop_reason_name_MPDGRAM_2'/>
@@ -1090,6 +1169,9 @@
     <var-decl name='mpdgram_robot_set_profile_MPDGRAM_2' type-id='792ccbed' mangled-name='mpdgram_robot_set_profile_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_set_profile_MPDGRAM_2'/>
     <var-decl name='mpdgram_robot_set_weight_MPDGRAM_2' type-id='792ccbed' mangled-name='mpdgram_robot_set_weight_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_robot_set_weight_MPDGRAM_2'/>
     <var-decl name='mpdgram_save_private_key_MPDGRAM_2' type-id='abd72aaf' mangled-name='mpdgram_save_private_key_MPDGRAM_2' visibility='default' elf-symbol-id='mpdgram_save_private_key_MPDGRAM_2'/>
+    <var-decl name='value_of_MPDGRAM_ACCESS_ACTIVE' type-id='7587eef5' mangled-name='value_of_MPDGRAM_ACCESS_ACTIVE' visibility='default' elf-symbol-id='value_of_MPDGRAM_ACCESS_ACTIVE'/>
+    <var-decl name='value_of_MPDGRAM_ACCESS_NONE' type-id='e3204322' mangled-name='value_of_MPDGRAM_ACCESS_NONE' visibility='default' elf-symbol-id='value_of_MPDGRAM_ACCESS_NONE'/>
+    <var-decl name='value_of_MPDGRAM_ACCESS_PENDING' type-id='1f1e62ff' mangled-name='value_of_MPDGRAM_ACCESS_PENDING' visibility='default' elf-symbol-id='value_of_MPDGRAM_ACCESS_PENDING'/>
     <var-decl name='value_of_MPDGRAM_CODE_ADDRESS_IN_USE' type-id='b584821e' mangled-name='value_of_MPDGRAM_CODE_ADDRESS_IN_USE' visibility='default' elf-symbol-id='value_of_MPDGRAM_CODE_ADDRESS_IN_USE'/>
     <var-decl name='value_of_MPDGRAM_CODE_ADDRESS_UNAVAILABLE' type-id='b57dc659' mangled-name='value_of_MPDGRAM_CODE_ADDRESS_UNAVAILABLE' visibility='default' elf-symbol-id='value_of_MPDGRAM_CODE_ADDRESS_UNAVAILABLE'/>
     <var-decl name='value_of_MPDGRAM_CODE_ALREADY_EXISTS' type-id='718a2740' mangled-name='value_of_MPDGRAM_CODE_ALREADY_EXISTS' visibility='default' elf-symbol-id='value_of_MPDGRAM_CODE_ALREADY_EXISTS'/>
@@ -1122,9 +1204,11 @@
     <var-decl name='value_of_MPDGRAM_ERROR_INVALID_ARGUMENT' type-id='1f1c2468' mangled-name='value_of_MPDGRAM_ERROR_INVALID_ARGUMENT' visibility='default' elf-symbol-id='value_of_MPDGRAM_ERROR_INVALID_ARGUMENT'/>
     <var-decl name='value_of_MPDGRAM_ERROR_NOT_FOUND' type-id='1f13d5a3' mangled-name='value_of_MPDGRAM_ERROR_NOT_FOUND' visibility='default' elf-symbol-id='value_of_MPDGRAM_ERROR_NOT_FOUND'/>
     <var-decl name='value_of_MPDGRAM_ERROR_OUT_OF_MEMORY' type-id='23161a86' mangled-name='value_of_MPDGRAM_ERROR_OUT_OF_MEMORY' visibility='default' elf-symbol-id='value_of_MPDGRAM_ERROR_OUT_OF_MEMORY'/>
+    <var-decl name='value_of_MPDGRAM_EVENT_ACCESS_CHANGE' type-id='71769f88' mangled-name='value_of_MPDGRAM_EVENT_ACCESS_CHANGE' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_ACCESS_CHANGE'/>
     <var-decl name='value_of_MPDGRAM_EVENT_CONNECTED' type-id='e3204322' mangled-name='value_of_MPDGRAM_EVENT_CONNECTED' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_CONNECTED'/>
     <var-decl name='value_of_MPDGRAM_EVENT_GAP' type-id='b1823d3b' mangled-name='value_of_MPDGRAM_EVENT_GAP' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_GAP'/>
     <var-decl name='value_of_MPDGRAM_EVENT_LEASE_CHANGE' type-id='7178de1f' mangled-name='value_of_MPDGRAM_EVENT_LEASE_CHANGE' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_LEASE_CHANGE'/>
+    <var-decl name='value_of_MPDGRAM_EVENT_LINK_QUALITY' type-id='b83b48c8' mangled-name='value_of_MPDGRAM_EVENT_LINK_QUALITY' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_LINK_QUALITY'/>
     <var-decl name='value_of_MPDGRAM_EVENT_LOSS_HINT' type-id='b57b87c2' mangled-name='value_of_MPDGRAM_EVENT_LOSS_HINT' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_LOSS_HINT'/>
     <var-decl name='value_of_MPDGRAM_EVENT_OUTCOME' type-id='b584821e' mangled-name='value_of_MPDGRAM_EVENT_OUTCOME' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_OUTCOME'/>
     <var-decl name='value_of_MPDGRAM_EVENT_PATH_TABLE' type-id='717f99e4' mangled-name='value_of_MPDGRAM_EVENT_PATH_TABLE' visibility='default' elf-symbol-id='value_of_MPDGRAM_EVENT_PATH_TABLE'/>
@@ -1199,7 +1283,7 @@
       <return type-id='80f4b756'/>
     </function-type>
     <function-type size-in-bits='64' id='47e1f19f'>
-      <parameter type-id='1817eb15'/>
+      <parameter type-id='e7e29331'/>
       <return type-id='80f4b756'/>
     </function-type>
     <function-type size-in-bits='64' id='472a2793'>
@@ -1325,6 +1409,19 @@
       <parameter type-id='c894953d'/>
       <return type-id='1ff8fdff'/>
     </function-type>
+    <function-type size-in-bits='64' id='bbb7ca8d'>
+      <parameter type-id='2d0147d9'/>
+      <parameter type-id='80f4b756'/>
+      <parameter type-id='c894953d'/>
+      <parameter type-id='9da381c4'/>
+      <return type-id='1ff8fdff'/>
+    </function-type>
+    <function-type size-in-bits='64' id='25da5e65'>
+      <parameter type-id='2d0147d9'/>
+      <parameter type-id='80f4b756'/>
+      <parameter type-id='b5041622'/>
+      <return type-id='1ff8fdff'/>
+    </function-type>
     <function-type size-in-bits='64' id='8b0e7092'>
       <parameter type-id='2d0147d9'/>
       <parameter type-id='80f4b756'/>
@@ -1335,6 +1432,13 @@
       <parameter type-id='2d0147d9'/>
       <parameter type-id='80f4b756'/>
       <parameter type-id='8f92235e'/>
+      <return type-id='1ff8fdff'/>
+    </function-type>
+    <function-type size-in-bits='64' id='c8af8ac7'>
+      <parameter type-id='2d0147d9'/>
+      <parameter type-id='80f4b756'/>
+      <parameter type-id='8f92235e'/>
+      <parameter type-id='9da381c4'/>
       <return type-id='1ff8fdff'/>
     </function-type>
     <function-type size-in-bits='64' id='b3eeeb7e'>
