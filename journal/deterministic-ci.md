@@ -40,3 +40,6 @@ instead of 23.9, 17.5 and 22.3 s for three files, and 3,100 CPU seconds for the 
 
 `test_paused_viewer_on_the_gateway_recovers_during_a_takeover` failed once under stalls of 1.2 s. It allowed 30 frames of the camera for the recovery, and a
 live source produces those at once after a stall. That is a limit on time, so it now uses the `real_time` fixture.
+
+`test_frames_that_waited_a_second_in_the_pipeline_are_dropped` failed about one run in five on a loaded host. A `queue` below its threshold still releases every frame before a serialized event, and the encoder sends one for each
+change of the bit rate and each requested keyframe. A keyframe then waited only a moment, and was rightly sent. The test now drops those events in front of the queue.

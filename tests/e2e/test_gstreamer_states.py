@@ -353,7 +353,18 @@ def test_sink_controls_the_encoder_that_a_selector_switched_to(link, pipelines):
 def test_frames_that_waited_a_second_in_the_pipeline_are_dropped(link, pipelines):
     receiver = pipelines.start_receiver(link.gateway)
     sender = pipelines.start_sender(
-        link.robot, "lifetime=500", f"{ENCODER} ! queue max-size-time=0 min-threshold-buffers=30")
+        link.robot, "lifetime=500",
+        f"{ENCODER} ! queue name=queue max-size-time=0 min-threshold-buffers=199")
+
+    def drop_notification(pad, info):
+        """A queue releases all frames before an event, as the encoder sends after a request."""
+        is_notification = info.get_event().type in (Gst.EventType.TAG,
+                                                    Gst.EventType.CUSTOM_DOWNSTREAM)
+        return Gst.PadProbeReturn.DROP if is_notification else Gst.PadProbeReturn.OK
+
+    queue = sender.get_element("queue")
+    queue.get_static_pad("sink").add_probe(Gst.PadProbeType.EVENT_DOWNSTREAM, drop_notification)
+    queue.set_property("min-threshold-buffers", 30)
 
     assert "tune=zerolatency" in sender.wait_for_message("after their timestamps")
     sender.wait_for_frames(30)
