@@ -43,7 +43,9 @@ Report describe_gateway(const LoadResult& result) {
   const double core_count = result.get_core_count(result.gateway_usage);
   const double connection_kibibytes =
       (result.gateway_usage.anonymous_bytes - result.idle_gateway_bytes) / kBytesPerKibibyte;
-  Report report{{"robots", config.robot_count}, {"workers", config.worker_count}};
+  Report report{
+      {"robots", config.robot_count},
+      {"workers", config.has_default_workers ? Report("default") : Report(config.worker_count)}};
   report.update(describe_delivery(result));
   report["gateway_cores"] = round_to_decimals(core_count, 3);
   if (const double daemon_core_count = result.get_core_count(result.gateway_daemon_usage);
@@ -115,6 +117,21 @@ Report measure_robot_daemon(LoadConfig config) {
   report["daemon_cpu_percent"] = round_to_decimals(100 * result.get_core_count(usage), 2);
   report["daemon_rss_mib"] = round_to_decimals(usage.resident_bytes / kBytesPerMebibyte, 1);
   report["daemon_anonymous_mib"] = round_to_decimals(usage.anonymous_bytes / kBytesPerMebibyte, 1);
+  return report;
+}
+
+Report measure_relay(const LoadConfig& config) {
+  const LoadResult result = run_load_test(make_relay_transport, config);
+  Report report{{"robots", config.robot_count}, {"observers", config.observer_count}};
+  report.update(describe_delivery(result));
+  // The applications are not counted, and each subscriber gets every datagram.
+  report["gateway_cpu_us_per_datagram"] =
+      get_microseconds_per_datagram(result, result.gateway_daemon_usage.cpu_time);
+  report["robot_cpu_us_per_datagram"] =
+      get_microseconds_per_datagram(result, result.robot_daemon_usage.cpu_time);
+  report["operator_cpu_us_per_datagram"] = get_microseconds_per_datagram(
+      result,
+      result.operator_usage.cpu_time / static_cast<Duration::rep>(1 + config.observer_count));
   return report;
 }
 

@@ -35,6 +35,9 @@ inline const std::map<std::string, TransportFactory> kInterfaces{
 /// Measures the CPU and memory use of one `mpdgram robot` daemon.
 [[nodiscard]] Report measure_robot_daemon(LoadConfig config);
 
+/// Measures driven robots: their daemons, the gateway's relay and the operators' daemons.
+[[nodiscard]] Report measure_relay(const LoadConfig& config);
+
 /// Measures one connection through each interface, at 64 and 1,200 bytes.
 [[nodiscard]] Report measure_interfaces(LoadConfig config);
 

@@ -90,7 +90,19 @@ std::unique_ptr<Client> attach_client(const ClientConfig& config) {
 struct Topology {
   bool has_robot_daemons = false;
   bool has_local_clients = false;  ///< Otherwise the applications use UDP channels.
+  bool has_operators = false;      ///< They read the robots, in place of the gateway's application.
 };
+
+std::vector<pid_t> list_process_ids(const std::list<process::ForkedProcess>& processes) {
+  std::vector<pid_t> process_ids(processes.size());
+  std::ranges::transform(processes, process_ids.begin(), &process::ForkedProcess::get_id);
+  return process_ids;
+}
+
+PrivateKey derive_operator_key(std::size_t index) {
+  return application::derive_test_key(FleetKeys::kSeed, history::ProcessRole::operator_station,
+                                      static_cast<std::uint32_t>(index));
+}
 
 class DaemonTransport final : public Transport {
  public:
@@ -104,11 +116,18 @@ class DaemonTransport final : public Transport {
     }
     const SocketAddress gateway_address = ports_.emplace_back().get_address();
     const SocketAddress forward_address = ports_.emplace_back().get_address();
-    std::vector<std::string> arguments{
-        "gateway",   "--listen",  to_string(gateway_address),          "--robots",
-        robots_path, "--workers", std::to_string(config_.worker_count)};
+    std::vector<std::string> arguments{"gateway", "--listen", to_string(gateway_address),
+                                       "--robots", robots_path};
+    if (!config_.has_default_workers) {
+      arguments.push_back(fmt::format("--workers={}", config_.worker_count));
+    }
+    if (topology_.has_operators) {
+      arguments.insert(arguments.end(), {"--operators", write_operators(state_directory)});
+      start_daemon(daemons_, state_directory, keys_.gateway_key, arguments);
+      return start_operators(state_directory, gateway_address, forward_address);
+    }
     add_channel(arguments, "forward", forward_address);
-    start_daemon(state_directory, keys_.gateway_key, arguments);
+    start_daemon(daemons_, state_directory, keys_.gateway_key, arguments);
     if (topology_.has_local_clients) {
       return make_receivers<EndpointReceiver>(attach_gateway_clients(state_directory),
                                               gateway_address);
@@ -126,8 +145,7 @@ class DaemonTransport final : public Transport {
     }
     const SocketAddress channel_address = ports_.emplace_back().get_address();
     std::vector<std::string> arguments{
-        "robot", "--gateway",
-        to_string(keys_.gateway_public_key) + "@" + to_string(sender.gateway_address), "--profile",
+        "robot", format_gateway_option(sender.gateway_address), "--profile",
         std::string{to_string(config_.get_profile(sender.robot_index))}};
     add_channel(arguments, "listen", channel_address);
     for (const PathConfig& path : sender.paths) {
@@ -137,7 +155,7 @@ class DaemonTransport final : public Transport {
         arguments.back() += fmt::format(",bind={},via={}", path.bind, path.via.front());
       }
     }
-    start_daemon(sender.state_directory, FleetKeys::derive_robot_key(sender.robot_index),
+    start_daemon(daemons_, sender.state_directory, FleetKeys::derive_robot_key(sender.robot_index),
                  arguments);
     if (topology_.has_local_clients) {
       return std::make_unique<EndpointSender<Client>>(attach_client({sender.state_directory}));
@@ -146,12 +164,57 @@ class DaemonTransport final : public Transport {
   }
 
   [[nodiscard]] std::vector<pid_t> get_daemon_ids() const override {
-    std::vector<pid_t> process_ids(daemons_.size());
-    std::ranges::transform(daemons_, process_ids.begin(), &process::ForkedProcess::get_id);
-    return process_ids;
+    return list_process_ids(daemons_);
+  }
+  [[nodiscard]] std::vector<pid_t> get_operator_ids() const override {
+    return list_process_ids(operators_);
   }
 
  private:
+  [[nodiscard]] std::string format_gateway_option(const SocketAddress& address) const {
+    return fmt::format("--gateway={}@{}", to_string(keys_.gateway_public_key), to_string(address));
+  }
+
+  /// Returns the path of the file, which lists a driver for each robot, and then the observers.
+  [[nodiscard]] std::filesystem::path write_operators(
+      const std::filesystem::path& directory) const {
+    std::ofstream file{directory / "operators"};
+    for (std::size_t index = 0; index < config_.robot_count + config_.observer_count; ++index) {
+      file << fmt::format("operator-{} {}{}\n", index,
+                          to_string(derive_public_key(derive_operator_key(index))),
+                          index < config_.robot_count ? "" : " observer");
+    }
+    return directory / "operators";
+  }
+
+  /// Returns one receiver for all drivers, and a local client of each observer.
+  [[nodiscard]] Receivers start_operators(const std::filesystem::path& parent_directory,
+                                          const SocketAddress& gateway_address,
+                                          const SocketAddress& forward_address) {
+    const auto get_directory = [&](std::size_t index) {
+      return parent_directory / fmt::format("operator-{}", index);
+    };
+    const std::size_t operator_count = config_.robot_count + config_.observer_count;
+    for (std::size_t index = 0; index < operator_count; ++index) {
+      std::vector<std::string> arguments{"operator", format_gateway_option(gateway_address)};
+      if (index < config_.robot_count) {
+        arguments.insert(arguments.end(), {keys_.robots[index].name, "--timeout-s=60"});
+        add_channel(arguments, "forward", forward_address);
+      }
+      start_daemon(operators_, get_directory(index), derive_operator_key(index), arguments);
+    }
+    Receivers receivers;
+    receivers.push_back(std::make_unique<ChannelReceiver>(gateway_address, forward_address));
+    for (std::size_t index = config_.robot_count; index < operator_count; ++index) {
+      auto client = attach_client({get_directory(index), {0}});
+      for (const Peer& robot : keys_.robots) {
+        get_or_throw(client->observe_robot(robot.name));
+      }
+      receivers.push_back(std::make_unique<EndpointReceiver>(std::move(client), gateway_address));
+    }
+    return receivers;
+  }
+
   void add_channel(std::vector<std::string>& arguments, std::string_view field,
                    const SocketAddress& address) const {
     if (!topology_.has_local_clients) {
@@ -172,18 +235,19 @@ class DaemonTransport final : public Transport {
     return clients;
   }
 
-  void start_daemon(const std::filesystem::path& directory, const PrivateKey& key,
-                    std::vector<std::string> arguments) {
+  void start_daemon(std::list<process::ForkedProcess>& daemons,
+                    const std::filesystem::path& directory, const PrivateKey& key,
+                    std::vector<std::string> arguments) const {
     std::filesystem::create_directories(directory);
     get_or_throw(save_private_key(directory / "key", key));
     arguments.insert(arguments.begin(), "mpdgram");
     arguments.insert(arguments.end(), {"--key", directory / "key", "--state-dir", directory});
-    daemons_.emplace_back("mpdgram", [&](process::MessageChannel& /*parent*/) {
+    daemons.emplace_back("mpdgram", [&](process::MessageChannel& /*parent*/) {
       dup2(creat((directory / "daemon.log").c_str(), S_IRUSR | S_IWUSR), STDERR_FILENO);
       std::vector<char*> pointers(arguments.size() + 1);
       std::ranges::transform(arguments, pointers.begin(),
                              [](std::string& text) { return text.data(); });
-      execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), pointers.data());
+      execv(std::filesystem::canonical(config_.daemon_program).c_str(), pointers.data());
     });
   }
 
@@ -192,6 +256,7 @@ class DaemonTransport final : public Transport {
   Topology topology_;
   std::vector<process::PortReservation> ports_;
   std::list<process::ForkedProcess> daemons_;
+  std::list<process::ForkedProcess> operators_;
 };
 
 }  // namespace
@@ -211,6 +276,11 @@ std::unique_ptr<Transport> make_local_client_transport(const LoadConfig& config)
 
 std::unique_ptr<Transport> make_gateway_client_transport(const LoadConfig& config) {
   return std::make_unique<DaemonTransport>(config, Topology{.has_local_clients = true});
+}
+
+std::unique_ptr<Transport> make_relay_transport(const LoadConfig& config) {
+  return std::make_unique<DaemonTransport>(
+      config, Topology{.has_robot_daemons = true, .has_operators = true});
 }
 
 }  // namespace mpdgram::bench

@@ -77,7 +77,8 @@ void run_gateway(process::MessageChannel& parent, Transport& transport, const Lo
     threads.emplace_back(run_worker, std::ref(*receiver), shared_window, std::move(promise));
   }
   parent.send_message({{"address", to_string(receivers.front()->get_address())},
-                       {"daemon_ids", transport.get_daemon_ids()}});
+                       {"daemon_ids", transport.get_daemon_ids()},
+                       {"operator_ids", transport.get_operator_ids()}});
   window.set_value(receive_window(parent, config));
   parent.send_message(merge_results(results, config.duration));
   parent.receive_message();  // Keeps the connections until the parent ends this process.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <filesystem>
 #include <vector>
 
 #include "mpdgram/clock.h"
@@ -16,7 +17,14 @@ struct LoadConfig {
   Profile profile = Profile::resilient;
   /// This many robots use the resilient profile, whatever `profile` is.
   std::size_t resilient_robot_count = 0;
+  /// The gateway's workers, and the threads of its application.
   std::size_t worker_count = 1;
+  /// If true, a gateway daemon chooses its own number of workers.
+  bool has_default_workers = false;
+  /// For the relay only: the operator daemons that observe all robots, beside one driver per robot.
+  std::size_t observer_count = 0;
+  /// The `mpdgram` program that runs the daemons.
+  std::filesystem::path daemon_program = "/proc/self/exe";
   double datagrams_per_second = 200;  ///< Per robot.
   std::size_t payload_size = 1200;
   /// A robot sends the datagrams of a frame back to back.

@@ -40,6 +40,7 @@ class LoadTest {
     });
     const nlohmann::json ready = gateway_->get_channel().receive_message();
     ready.at("daemon_ids").get_to(gateway_daemon_ids_);
+    ready.at("operator_ids").get_to(operator_ids_);
     gateway_ids_ = gateway_daemon_ids_;
     gateway_ids_.push_back(gateway_->get_id());
     result_.idle_gateway_bytes = process::read_resource_usage(gateway_ids_).anonymous_bytes;
@@ -115,6 +116,7 @@ class LoadTest {
     update(result_.gateway_usage, gateway_ids_);
     update(result_.gateway_daemon_usage, gateway_daemon_ids_);
     update(result_.robot_daemon_usage, robot_daemon_ids_);
+    update(result_.operator_usage, operator_ids_);
     update(result_.generator_usage, generator_ids_);
   }
 
@@ -127,6 +129,7 @@ class LoadTest {
   std::list<process::ForkedProcess> generators_;
   std::vector<pid_t> gateway_ids_;
   std::vector<pid_t> gateway_daemon_ids_;
+  std::vector<pid_t> operator_ids_;
   std::vector<pid_t> generator_ids_;
   std::vector<pid_t> robot_daemon_ids_;
   LoadResult result_;
@@ -139,7 +142,7 @@ MeasurementWindow receive_window(process::MessageChannel& parent, const LoadConf
 }
 
 double LoadResult::get_on_time_ratio() const {
-  return static_cast<double>(gateway.on_time_count) / offered_count;
+  return static_cast<double>(gateway.on_time_count) / offered_count / (1 + config.observer_count);
 }
 
 double LoadResult::get_core_count(const process::ResourceUsage& usage) const {

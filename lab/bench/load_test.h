@@ -14,6 +14,7 @@ struct LoadResult {
       gateway_daemon_usage;  ///< The part of `gateway_usage` that is not the application.
   process::ResourceUsage generator_usage;     ///< The processes of the robots' applications.
   process::ResourceUsage robot_daemon_usage;  ///< Zero unless the transport has daemons.
+  process::ResourceUsage operator_usage;      ///< The daemons of all drivers and observers.
   /// The gateway's anonymous memory before the first robot connected.
   std::int64_t idle_gateway_bytes = 0;
 

@@ -27,7 +27,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayResult, on_time_count, median_latency_
                                    packets_received_per_second, packets_sent_per_second,
                                    socket_drop_count)
 
-/// Ready message: "address" and "daemon_ids". Result: a GatewayResult.
+/// Ready message: "address", "daemon_ids" and "operator_ids". Result: a GatewayResult.
 void run_gateway(process::MessageChannel& parent, Transport& transport, const LoadConfig& config,
                  const std::filesystem::path& state_directory);
 

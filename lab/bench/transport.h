@@ -78,6 +78,8 @@ class Transport {
   [[nodiscard]] virtual std::unique_ptr<Sender> open_sender(const SenderConfig& config) = 0;
   /// Returns the daemons that the calling process has started for its senders or receivers.
   [[nodiscard]] virtual std::vector<pid_t> get_daemon_ids() const { return {}; }
+  /// Returns the operator daemons, which are not among those.
+  [[nodiscard]] virtual std::vector<pid_t> get_operator_ids() const { return {}; }
 };
 
 [[nodiscard]] std::unique_ptr<Sender> open_cpp_sender(const LoadConfig& config,
@@ -98,6 +100,8 @@ using TransportFactory = std::unique_ptr<Transport> (*)(const LoadConfig& config
 /// As the two above, with local clients in place of UDP channels.
 [[nodiscard]] std::unique_ptr<Transport> make_local_client_transport(const LoadConfig& config);
 [[nodiscard]] std::unique_ptr<Transport> make_gateway_client_transport(const LoadConfig& config);
+/// UDP channels of a robot daemon and of its driver's daemon, with a gateway daemon between them.
+[[nodiscard]] std::unique_ptr<Transport> make_relay_transport(const LoadConfig& config);
 /// The floor of a gateway's cost: batched receive, AEAD and batched send, with no protocol logic.
 [[nodiscard]] std::unique_ptr<Transport> make_bare_transport(const LoadConfig& config);
 

@@ -10,6 +10,8 @@ namespace mpdgram::cli {
 namespace {
 
 constexpr const char* kExamples = R"(Examples:
+  mpdgram bench daemon
+  mpdgram bench relay --observers 4
   mpdgram bench gateway
   mpdgram bench gateway --robots 3000 --workers 6
   mpdgram bench capacity --profile economy
@@ -60,6 +62,15 @@ CLI::App& add_benchmark(CLI::App& parent, const std::string& name, const std::st
   return command;
 }
 
+void add_frame_options(CLI::App& command, bench::LoadConfig& config) {
+  command.add_option("--payload", config.payload_size, "Bytes per datagram")
+      ->check(CLI::Range(sizeof(bench::PayloadHeader), kMaxBenchPayloadSize));
+  command
+      .add_option("--datagrams-per-frame", config.datagrams_per_frame,
+                  "Datagrams that a robot sends back to back, at the same mean --rate")
+      ->check(CLI::Range(1, 128));
+}
+
 void add_fleet_options(CLI::App& command, bench::LoadConfig& config) {
   command.add_option("--robots", config.robot_count, "Robots, each with two paths")
       ->check(CLI::Range(1, 10'000));
@@ -67,14 +78,44 @@ void add_fleet_options(CLI::App& command, bench::LoadConfig& config) {
       .add_option("--resilient-robots", config.resilient_robot_count,
                   "Robots that use the resilient profile instead of --profile")
       ->check(CLI::Range(0, 10'000));
-  command.add_option("--workers", config.worker_count, "Worker threads of the gateway")
+  add_frame_options(command, config);
+}
+
+void add_daemon_benchmark(CLI::App& parent) {
+  const auto config =
+      std::make_shared<bench::LoadConfig>(bench::LoadConfig{.has_default_workers = true});
+  const auto interface = std::make_shared<std::string>("gateway-daemon");
+  CLI::App& command = add_benchmark(
+      parent, "daemon", "A gateway daemon with its default settings, and its application", config,
+      [interface](const auto& values) {
+        return bench::measure_load(bench::kInterfaces.at(*interface), values);
+      });
+  add_fleet_options(command, *config);
+  command.add_option("--interface", *interface, "A UDP channel, or a local client")
+      ->check(CLI::IsMember({"gateway-daemon", "gateway-client"}));
+  command.add_option("--readers", config->worker_count, "Threads of the application")
       ->check(CLI::Range(std::size_t{1}, gateway::kMaxWorkerCount));
-  command.add_option("--payload", config.payload_size, "Bytes per datagram")
-      ->check(CLI::Range(sizeof(bench::PayloadHeader), kMaxBenchPayloadSize));
+}
+
+void add_relay_benchmark(CLI::App& parent) {
+  // Four cameras at 30 frames/s, which are 8 Mbit/s.
+  const auto config =
+      std::make_shared<bench::LoadConfig>(bench::LoadConfig{.robot_count = 4,
+                                                            .has_default_workers = true,
+                                                            .datagrams_per_second = 840,
+                                                            .datagrams_per_frame = 7});
+  CLI::App& command =
+      add_benchmark(parent, "relay", "The daemons of driven robots, their gateway and operators",
+                    config, bench::measure_relay);
+  command.add_option("--robots", config->robot_count, "Robots, each with its own driver")
+      ->check(CLI::Range(1, 100));
+  command.add_option("--observers", config->observer_count, "Observers of all robots")
+      ->check(CLI::Range(0, 100));
+  add_frame_options(command, *config);
   command
-      .add_option("--datagrams-per-frame", config.datagrams_per_frame,
-                  "Datagrams that a robot sends back to back, at the same mean --rate")
-      ->check(CLI::Range(1, 128));
+      .add_option("--program", config->daemon_program,
+                  "The mpdgram program that runs the daemons, such as another release")
+      ->check(CLI::ExistingFile);
 }
 
 }  // namespace
@@ -86,6 +127,8 @@ void add_bench_command(CLI::App& app, int& /*exit_status*/) {
   const auto config = std::make_shared<bench::LoadConfig>();
   const auto interface = std::make_shared<std::string>("cpp");
 
+  add_daemon_benchmark(parent);
+  add_relay_benchmark(parent);
   CLI::App& gateway =
       add_benchmark(parent, "gateway", "A gateway beside a bare receive, AEAD and send loop",
                     config, bench::compare_with_bare_loop);
@@ -100,6 +143,8 @@ void add_bench_command(CLI::App& app, int& /*exit_status*/) {
                     });
   for (CLI::App* command : {&gateway, &load, &capacity}) {
     add_fleet_options(*command, *config);
+    command->add_option("--workers", config->worker_count, "Worker threads of the gateway")
+        ->check(CLI::Range(std::size_t{1}, gateway::kMaxWorkerCount));
   }
   for (CLI::App* command : {&load, &capacity}) {
     command->add_option("--interface", *interface, "How the applications use mpdgram")

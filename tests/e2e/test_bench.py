@@ -40,6 +40,22 @@ def test_gateway_daemon_cpu_is_reported_apart_from_application(fleet, interface)
     assert 0 < report["application_cores"] < report["gateway_cores"]
 
 
+def test_daemon_benchmark_leaves_the_worker_count_to_the_gateway(fleet: Fleet) -> None:
+    report = run_benchmark(fleet, "daemon", "--robots", "4")
+    assert report["workers"] == "default"
+    assert 0 < report["on_time_ratio"] <= 1
+    assert 0 < report["gateway_daemon_cores"] < report["gateway_cores"]
+
+
+def test_relay_benchmark_counts_the_deliveries_of_each_subscriber(fleet: Fleet) -> None:
+    report = run_benchmark(fleet, "relay", "--robots", "2", "--observers", "1",
+                           "--datagrams-per-frame", "5")
+    assert report["offered"] == 1000
+    assert 0 < report["on_time_ratio"] <= 1
+    for role in ("robot", "gateway", "operator"):
+        assert report[f"{role}_cpu_us_per_datagram"] > 0
+
+
 def test_frames_keep_the_mean_rate(fleet):
     report = run_benchmark(fleet, "load", "--robots", "4", "--datagrams-per-frame", "5")
     assert report["offered"] == 2000
