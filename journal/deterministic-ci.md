@@ -43,3 +43,12 @@ live source produces those at once after a stall. That is a limit on time, so it
 
 `test_frames_that_waited_a_second_in_the_pipeline_are_dropped` failed about one run in five on a loaded host. A `queue` below its threshold still releases every frame before a serialized event, and the encoder sends one for each
 change of the bit rate and each requested keyframe. A keyframe then waited only a moment, and was rightly sent. The test now drops those events in front of the queue.
+
+## A silent reset under stalls
+
+With stalls of 1.2 s, `test_guarantees_hold_through_process_faults` reported `silent_reset` in 2 of 72 runs. I suspected the checker's allowance for stalls, which was right but had nothing to
+work on. In the history of one failure, a robot was killed at 3.500 s, so the gateway's timeout was due at 7.70 s. The host was frozen from about 7.3 s, and the gateway reported the reset
+at 8.513 s, at once when it ran again. The product was right. The supervisor recorded a pause of its host only in runs with `--hosts`, so the checker counted the pause as running time.
+
+Every run now records such pauses. The supervisor measures from its previous wakeup and not only its wait, because a pause can also begin between two waits. It leaves out only the
+time in which it starts processes or applies faults. A higher limit, or no violations in an invalid run, would also have hidden a real fault.

@@ -59,9 +59,9 @@ class Supervisor {
       emulator_.emplace("emulator", process::SessionMode::separate,
                         [this] { run_emulator_process(host_); });
     }
-    processes_->start_processes(history::ProcessRole::gateway, get_scenario_time());
+    start_processes(history::ProcessRole::gateway);
     pass_phase(Phase::starting_gateways, is_every_process_ready);
-    processes_->start_processes(history::ProcessRole::robot, get_scenario_time());
+    start_processes(history::ProcessRole::robot);
     pass_phase(Phase::starting_robots, is_every_process_ready);
     pass_phase(Phase::connecting,
                [this, timeout = read_true_time() + application::kConnectTimeout] {
@@ -76,7 +76,11 @@ class Supervisor {
   void apply_faults() {
     while (read_true_time() < host_.status.get_end_time()) {
       const Duration scenario_time = get_scenario_time();
-      processes_->apply_due_actions(scenario_time);
+      if (processes_->get_next_action_time() <= scenario_time) {
+        detect_host_pause({});
+        processes_->apply_due_actions(scenario_time);
+        activity_time_ = read_true_time();
+      }
       const Duration wake_time =
           std::min(processes_->get_next_action_time(), scenario_time + kTickInterval);
       const Duration lateness = handle_events(wake_time - scenario_time);
@@ -111,6 +115,21 @@ class Supervisor {
     processes_.emplace(host_, earlier_attempts_);
   }
 
+  void start_processes(history::ProcessRole role) {
+    processes_->start_processes(role, get_scenario_time());
+    activity_time_ = read_true_time();
+  }
+
+  /// Records a pause of the host if much more than `timeout` has passed since `activity_time_`. The
+  /// checker would otherwise count that time against the processes, which could not run either.
+  void detect_host_pause(Duration timeout) {
+    const history::TrueTime now = read_true_time();
+    const history::TrueTime begin = std::exchange(activity_time_, now);
+    if (processes_ && now - begin - timeout > kMinHostPause) {
+      processes_->record_host_pause(begin, now);
+    }
+  }
+
   /// Returns once `is_complete` has held on every host.
   void pass_phase(Phase phase, const std::function<bool()>& is_complete) {
     const history::TrueTime timeout =
@@ -134,6 +153,7 @@ class Supervisor {
     static_cast<void>(poller_.wait_for_events(timeout));
     const history::TrueTime now = read_true_time();
     const Duration lateness = now - wait_time - timeout;
+    detect_host_pause(std::max(timeout, {}));
     barrier_->exchange_messages();
     while (const std::optional<int> signal_number = signals_.poll_signal()) {
       if (*signal_number == SIGCHLD) {
@@ -144,9 +164,6 @@ class Supervisor {
     }
     if (processes_) {
       record_clock_samples();
-      if (host_.plan.has_host_list() && lateness > kMinHostPause) {
-        processes_->record_host_pause(wait_time, now);
-      }
     }
     if (progress_.is_update_due(now)) {
       progress_.show_progress(now, describe_progress());
@@ -224,6 +241,8 @@ class Supervisor {
   std::vector<ClockSample> unrecorded_samples_;
   std::unique_ptr<StartBarrier> barrier_;
   ProgressDisplay progress_;
+  /// The end of the latest wait or start of processes, which may take long without a pause.
+  history::TrueTime activity_time_ = read_true_time();
   std::optional<HostLoadMeter> load_meter_;  ///< From the start of traffic.
   std::optional<process::ChildProcess> emulator_;
   std::optional<ProcessTable> processes_;  ///< From the start of the attempt.

@@ -1,6 +1,9 @@
 """Shared code of the tests of `mpdgram run` and `mpdgram check`."""
 
 import json
+import os
+import signal
+import time
 from pathlib import Path
 
 from daemons import wait_until
@@ -46,11 +49,27 @@ def get_safe_report(fleet, real_time, *arguments):
     return report
 
 
+def list_child_ids(process):
+    """Returns the process identifiers of the children that `process` has not reaped."""
+    parent_id = process.popen.pid
+    return list(map(int, Path(f"/proc/{parent_id}/task/{parent_id}/children").read_text().split()))
+
+
 def list_children(process):
     """Returns the process identifier of each child of `process` by name."""
-    parent_id = process.popen.pid
-    child_ids = Path(f"/proc/{parent_id}/task/{parent_id}/children").read_text().split()
-    return {Path(f"/proc/{child}/comm").read_text().strip(): int(child) for child in child_ids}
+    return {Path(f"/proc/{child}/comm").read_text().strip(): child
+            for child in list_child_ids(process)}
+
+
+def pause_run(process, duration_s):
+    """Stops `process` and its children for `duration_s`, as a hypervisor stops a whole host."""
+    os.kill(process.popen.pid, signal.SIGSTOP)
+    child_ids = list_child_ids(process)
+    for child_id in child_ids:
+        os.kill(child_id, signal.SIGSTOP)
+    time.sleep(duration_s)
+    for process_id in [*child_ids, process.popen.pid]:
+        os.kill(process_id, signal.SIGCONT)
 
 
 def has_ended(process_id):

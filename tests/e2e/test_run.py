@@ -11,7 +11,9 @@ from runs import (
     ROBOT_COUNT,
     get_safe_report,
     has_ended,
+    list_child_ids,
     list_children,
+    pause_run,
     wait_for_traffic_start,
     write_scenario,
 )
@@ -121,3 +123,17 @@ def test_reset_delay_starts_at_last_packet_of_killed_peer(fleet, tmp_path, real_
     report = get_safe_report(fleet, real_time, "run", scenario)
     real_time.check_condition(report["resets"]["gateway"]["timeout"] >= ROBOT_COUNT,
                               "a timeout for each robot")
+
+
+def test_reset_delay_excludes_a_pause_of_the_host(fleet, tmp_path):
+    # The gateways' timeouts expire in the pause, which ends over the limit of 5 s after the kill.
+    scenario = write_scenario(tmp_path, 3, 'event = [{at_s = 1, robots = [0, 6], action = "kill"}]')
+    report_path = tmp_path / "report.json"
+    run = fleet.start_process("run", fleet.binary, "run", scenario, "--output-dir", tmp_path,
+                              "--report", report_path)
+    wait_for_traffic_start(tmp_path)
+    wait_until(lambda: len(list_child_ids(run)) <= 3, "the gateways and the emulator are left")
+    pause_run(run, 5.2)
+    assert run.wait_for_exit() == 0, run.read_log()
+    report = json.loads(report_path.read_text())
+    assert any("host 0 was paused" in fault for fault in report["external_faults"])
