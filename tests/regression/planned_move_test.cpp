@@ -562,7 +562,6 @@ traffic = [{peer = "operator", rate_pps = 120, burst = 3, size_bytes = 800},
 
 TEST(LossyUplinkTest, CommandsFollowNoFalseAlarmToStandby) {
   const Report report = simulate_text(R"(duration_s = 20
-seed = 3
 warmup_s = 3
 robots = 10
 gateways = 2

@@ -92,16 +92,27 @@ TEST(LevelDelayTest, UploadOnOneOfTwoPathsCausesNoRefusal) {
     event = [{at_s = 4, bottleneck = "modem", bulk_flows = 1}])"}));
 }
 
-TEST(LevelDelayTest, UploadThatFillsShortQueueCausesNoRefusal) {
-  constexpr std::string_view kUpload = R"(
-    bottleneck = [{name = "modem", rate_mbps = 12, queue_ms = 55, robots_per_instance = 1}]
-    path = [{name = "a", delay_ms = 16, via = ["modem"]}]
-    event = [{at_s = 4, bottleneck = "modem", bulk_flows = 1}])";
-  // About one run in 60 starts a limit, and any change of a packet's time selects another one.
+constexpr std::string_view kShortQueueUpload = R"(
+  bottleneck = [{name = "modem", rate_mbps = 12, queue_ms = 55, robots_per_instance = 1}]
+  path = [{name = "a", delay_ms = 16, via = ["modem"]}]
+  event = [{at_s = 4, bottleneck = "modem", bulk_flows = 1}])";
+
+TEST(LevelDelayTest, UploadThatFillsShortQueueCausesNoRefusalInAnyRun) {
+  // About one seed in 18 fails, so the first one that does ends a long series.
+  double refused_count = 0;
+  for (int seed = 211; seed < 361 && refused_count == 0; ++seed) {
+    refused_count = simulate_parts({kSmallFleet, kVideoTraffic, kShortQueueUpload}, seed)
+                        .get_number("/refused");
+  }
+  expect_known_issue("An upload on the same modem can cause refusals", refused_count == 0,
+                     fmt::format("{} datagrams were refused", refused_count));
+}
+
+TEST(LevelDelayTest, UploadThatFillsShortQueueRarelyCausesRefusals) {
   int refusing_run_count = 0;
   for (int seed = 211; seed < 220; ++seed) {
     SCOPED_TRACE(seed);
-    const Report report = simulate_parts({kSmallFleet, kVideoTraffic, kUpload}, seed);
+    const Report report = simulate_parts({kSmallFleet, kVideoTraffic, kShortQueueUpload}, seed);
     if (report.get_number("/refused") > 0) {
       EXPECT_LE(++refusing_run_count, 1);
       EXPECT_LE(report.get_number("/refused"), 0.03 * report.get_number("/offered"));
