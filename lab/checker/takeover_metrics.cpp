@@ -183,7 +183,7 @@ nlohmann::ordered_json TakeoverMetrics::describe() const {
         gaps.push_back(describe_milliseconds(robot.*member));
       }
     }
-    return describe_quantiles(gaps, {{"p50", 0.5}, {"p99", 0.99}, {"max", 1}});
+    return describe_quantiles(gaps, {{"p50", 0.5}, {"p90", 0.9}, {"p99", 0.99}, {"max", 1}});
   };
   std::size_t grant_count = 0;
   std::size_t planned_move_count = 0;

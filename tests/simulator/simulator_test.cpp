@@ -110,6 +110,19 @@ TEST(SimulatorTest, RobotsLeaveKilledOrPausedGatewayWithinOneSecond) {
   }
 }
 
+TEST(SimulatorTest, RecoveryListsRobotsOfKilledGateway) {
+  Json report = simulate_text(make_fault("gateway = 0", "kill"));
+  ASSERT_EQ(report["recoveries"].size(), 1);
+  Json& recovery = report["recoveries"][0];
+  EXPECT_EQ(recovery["robots"], report["events"][0]["affected_robots"]);
+  EXPECT_EQ(recovery["unrecovered"], 0);
+  EXPECT_GT(recovery["delay_ms"]["p50"], 50);
+  EXPECT_NEAR(recovery["delay_ms"]["max"], report["reconnect_max_ms"], 0.001);
+  EXPECT_EQ(recovery["slowest"][0]["ms"], recovery["delay_ms"]["max"]);
+  EXPECT_EQ(recovery["slowest"][0]["gateway"], 1);
+  EXPECT_TRUE(recovery["driven_delay_ms"]["max"].is_null());
+}
+
 TEST(SimulatorTest, DrainMovesRobotsWithoutLoss) {
   Json report = simulate_text(make_fault("gateway = 0", "drain"));
   EXPECT_GT(report["events"][0]["affected_robots"], 0);
