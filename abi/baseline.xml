@@ -406,7 +406,7 @@
         <var-decl name='forwarded' type-id='9c313c2d' visibility='default'/>
       </data-member>
     </class-decl>
-    <class-decl name='mpdgram_event' size-in-bits='1152' is-struct='yes' visibility='default' id='b28eb118'>
+    <class-decl name='mpdgram_event' size-in-bits='1280' is-struct='yes' visibility='default' id='b28eb118'>
       <data-member access='public' layout-offset-in-bits='0'>
         <var-decl name='struct_size' type-id='b59d7dce' visibility='default'/>
       </data-member>
@@ -472,6 +472,12 @@
       </data-member>
       <data-member access='public' layout-offset-in-bits='1088'>
         <var-decl name='link_quality' type-id='7a27b09f' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='1152'>
+        <var-decl name='new_channels' type-id='9f7200cf' visibility='default'/>
+      </data-member>
+      <data-member access='public' layout-offset-in-bits='1216'>
+        <var-decl name='new_channel_count' type-id='b59d7dce' visibility='default'/>
       </data-member>
     </class-decl>
     <class-decl name='mpdgram_gateway_address' size-in-bits='320' is-struct='yes' visibility='default' id='ba0581d1'>

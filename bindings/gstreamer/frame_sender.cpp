@@ -190,8 +190,8 @@ void FrameSender::handle_event(Epoch epoch, const EventDetail& event) {
   } else if (const auto* readers = std::get_if<ReadChannels>(&event);
              readers != nullptr && epoch == epoch_) {
     is_watched_ = std::ranges::binary_search(readers->channels, settings_.channel);
-    // The event may announce an observer or a viewer, which cannot send requests of its own.
-    if (is_watched_) {
+    // An observer, or a viewer beside a lease, cannot send requests of its own.
+    if (std::ranges::binary_search(readers->new_channels, settings_.channel)) {
       keyframes_.require_keyframe();
       keyframes_.reset_backoff();
     }

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kStallCheckInterval = 250ms;
 constexpr Duration kPrefetchInterval = 10ms;
-/// Each attachment costs all cameras of a driven robot a keyframe, so only a few may come quickly.
+/// Each attachment costs the camera of a driven robot a keyframe, so only a few may come quickly.
 constexpr Duration kMinReattachInterval = 500ms;
 constexpr Duration kSustainedReattachInterval = 10s;
 constexpr int kReattachBurstSize = 3;

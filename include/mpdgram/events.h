@@ -132,6 +132,8 @@ struct LossHint {
 /// first report, any channel may have a reader.
 struct ReadChannels {
   std::vector<ChannelId> channels;  ///< Sorted.
+  /// Those of them that may have a reader which needs a keyframe and cannot request it. Sorted.
+  std::vector<ChannelId> new_channels;
   friend bool operator==(const ReadChannels&, const ReadChannels&) = default;
 };
 

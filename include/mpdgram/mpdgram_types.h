@@ -411,11 +411,14 @@ typedef struct mpdgram_event {
   /// ACCESS_CHANGE: why one of the two has ended or cannot start. Valid as long as `path_table`.
   const char* error;
   const mpdgram_link_quality* link_quality;  ///< LINK_QUALITY. Valid as long as `path_table`.
+  /// READ_CHANNELS: those of `channels` that may have a new reader. Valid as long as `path_table`.
+  const uint8_t* new_channels;
+  size_t new_channel_count;
 } mpdgram_event;
 #define MPDGRAM_EVENT_INIT                                                                         \
   {                                                                                                \
     sizeof(mpdgram_event), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, NULL, NULL, 0, false, NULL, false, \
-        0, 0, NULL, NULL                                                                           \
+        0, 0, NULL, NULL, NULL, 0                                                                  \
   }
 
 // Statistics, which the library allocates. mpdgram/statistics.h describes the members.

@@ -279,8 +279,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   [[nodiscard]] SendRate get_send_rate(PeerId robot) const override {
     return get_core().get_send_rate(get_time(), robot);
   }
-  void set_read_channels(PeerId robot, const ChannelSet& channels) override {
-    if (get_core().set_read_channels(get_time(), robot, channels)) {
+  void set_read_channels(PeerId robot, const ChannelSet& channels,
+                         const ChannelSet& new_channels) override {
+    if (get_core().set_read_channels(get_time(), robot, channels, new_channels)) {
       flush();
     }
   }

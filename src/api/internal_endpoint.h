@@ -131,8 +131,9 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   /// Returns true if datagrams to `robot` wait for transmission.
   [[nodiscard]] virtual bool has_queued_datagrams(PeerId robot) const = 0;
   /// Both apply to the current connection of `robot`, if it has one. The robot gets a ReadChannels
-  /// event if `channels` are new to that connection.
-  virtual void set_read_channels(PeerId robot, const ChannelSet& channels) = 0;
+  /// event if `channels` are new to that connection, or include any of `new_channels`.
+  virtual void set_read_channels(PeerId robot, const ChannelSet& channels,
+                                 const ChannelSet& new_channels) = 0;
   virtual void set_downlink_source(PeerId robot, DownlinkSource source) = 0;
   /// Tells a planned move which channels of the relayed `robot` also have readers at the gateway.
   virtual void set_application_channels(PeerId robot, const ChannelSet& channels) = 0;

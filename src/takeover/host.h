@@ -31,9 +31,9 @@ class Host {
   [[nodiscard]] virtual ChannelSet get_read_channels(PeerId peer) const = 0;
   /// Returns a number that increases whenever those may have changed for any peer.
   [[nodiscard]] virtual std::uint64_t get_reader_version() const { return 0; }
-  /// Makes the read channels of each leased robot differ if it has new readers. Call it directly
-  /// before they are announced, because a second change would undo the first.
-  virtual void publish_new_readers() {}
+  /// Returns the channels that clients have started to read since the previous call, while `peer`
+  /// was leased. Such a reader cannot send a request for a keyframe.
+  [[nodiscard]] virtual ChannelSet take_new_readers(PeerId /*peer*/) { return {}; }
   /// Returns the result of the endpoints' TransmissionObserver.
   [[nodiscard]] virtual SendId get_logged_send_id(SendToken /*token*/, SendId send_id) const {
     return send_id;

@@ -124,6 +124,24 @@ def test_driven_robot_learns_of_reader_beside_clients_of_all_channels(fleet: Fle
                            "the new reader is announced")
 
 
+def test_new_reader_of_driven_robot_is_announced_only_for_its_channel(fleet: Fleet,
+                                                                      clients: ClientGroup) -> None:
+    takeover = Takeover(fleet, 1)
+    camera = clients.attach_client(takeover.link.robot)
+    backend = clients.attach_client(takeover.link.gateway, [STOP_CHANNEL])
+    clients.attach_client(takeover.start_operator("alice"), [CAMERA_CHANNEL])
+    clients.wait_until(lambda: backend.get_events(mpdgram.LeaseChange), "a lease")
+    clients.wait_until(lambda: any(CAMERA_CHANNEL in report.new_channels
+                                   for report in camera.get_events(mpdgram.ReadChannels)),
+                       "the operator reads the camera")
+
+    report_count = len(camera.get_events(mpdgram.ReadChannels))
+    clients.attach_client(takeover.link.gateway, [STOP_CHANNEL])
+    clients.wait_until(lambda: any(report.new_channels == {STOP_CHANNEL} for report in
+                                   camera.get_events(mpdgram.ReadChannels)[report_count:]),
+                       "only the new reader's channel is announced")
+
+
 def test_planned_move_is_no_reset_for_holder_and_waiting_operator(fleet, clients, real_time):
     takeover = Takeover(fleet, 2)
     operators = []

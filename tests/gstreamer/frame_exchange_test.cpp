@@ -113,6 +113,14 @@ TEST_F(FrameExchangeTest, ReadersOfAPreviousConnectionSuspendNothing) {
   EXPECT_THAT(received_numbers_, ElementsAre(1, 101, 102, 2));
 }
 
+TEST_F(FrameExchangeTest, OnlyNewReaderOfOwnChannelCausesKeyframe) {
+  EXPECT_EQ(run_encoder(200ms), 0);
+  robot_.event = Event{{}, 0, ReadChannels{{0, 1}, {1}}};
+  EXPECT_EQ(run_encoder(200ms), 0);
+  robot_.event = Event{{}, 0, ReadChannels{{0, 1}, {0}}};
+  EXPECT_EQ(run_encoder(200ms), 1);
+}
+
 TEST_F(FrameExchangeTest, BrieflyBlockedFrameIsSentLaterAndInputIsSkipped) {
   robot_.refusal_reason = RefusalReason::would_block;
   send_frame();

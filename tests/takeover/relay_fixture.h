@@ -74,9 +74,11 @@ class FakeGateway : public api::InternalGateway {
   void set_downlink_source(PeerId /*robot*/, DownlinkSource source) override {
     downlink_source = source;
   }
-  void set_read_channels(PeerId /*robot*/, const ChannelSet& channels) override {
-    read_change_count +=
-        std::exchange(read_channels, list_channels(channels)) != list_channels(channels) ? 1 : 0;
+  void set_read_channels(PeerId /*robot*/, const ChannelSet& channels,
+                         const ChannelSet& new_channels) override {
+    const bool has_changed =
+        std::exchange(read_channels, list_channels(channels)) != list_channels(channels);
+    read_change_count += has_changed || (channels & new_channels).any() ? 1 : 0;
   }
   SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
     if (is_refusing || peer == refusing_peer) {

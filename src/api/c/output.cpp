@@ -112,6 +112,8 @@ struct EventDetailWriter {
     output.type = MPDGRAM_EVENT_READ_CHANNELS;
     output.count = report.channels.size();
     output.channels = store_array(arena, report.channels);
+    output.new_channels = store_array(arena, report.new_channels);
+    output.new_channel_count = report.new_channels.size();
   }
   void operator()(const AccessChange& change) const {
     output.type = MPDGRAM_EVENT_ACCESS_CHANGE;

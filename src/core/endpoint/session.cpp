@@ -190,7 +190,11 @@ void Session::update_connected_state(TimePoint now) {
     update_downlink_hold(now);
   }
   if (const auto notice = is_robot_ ? connection_.poll_reader_notice() : std::nullopt) {
-    push_event(ReadChannels{list_channels(notice->channels)});
+    // A notice replaces its predecessor, whose new readers are then unknown.
+    const bool is_consecutive = notice->number == std::exchange(reader_notice_, *notice).number + 1;
+    push_event(
+        ReadChannels{list_channels(notice->channels),
+                     list_channels(is_consecutive ? notice->new_channels : notice->channels)});
   }
 }
 
@@ -251,9 +255,11 @@ std::optional<RefusalReason> Session::send_batch(TimePoint now, SendId first_sen
   return refusal;
 }
 
-void Session::announce_read_channels(TimePoint now, const ChannelSet& channels) {
-  read_channels_ = channels;
-  connection_.send_message(now, wire::ReaderNotice{channels});
+void Session::announce_read_channels(TimePoint now, const ChannelSet& channels,
+                                     const ChannelSet& new_channels) {
+  reader_notice_ = {channels, channels & (new_channels | ~reader_notice_.channels),
+                    reader_notice_.number + 1};
+  connection_.send_message(now, reader_notice_);
 }
 
 void Session::announce_operator(TimePoint now, const wire::OperatorNotice& notice) {

@@ -163,9 +163,10 @@ class Session {
   /// Gateway only.
   void set_application_channels(const ChannelSet& channels);
   /// Gateway only: causes a ReadChannels event at the robot.
-  void announce_read_channels(TimePoint now, const ChannelSet& channels);
-  [[nodiscard]] const std::optional<ChannelSet>& get_read_channels() const {
-    return read_channels_;
+  void announce_read_channels(TimePoint now, const ChannelSet& channels,
+                              const ChannelSet& new_channels);
+  [[nodiscard]] bool has_announced_channels(const ChannelSet& channels) const {
+    return reader_notice_.number > 0 && reader_notice_.channels == channels;
   }
   /// Gateway only: sends `notice`, unless it differs only slightly from the previous one.
   void announce_operator(TimePoint now, const wire::OperatorNotice& notice);
@@ -262,7 +263,7 @@ class Session {
   std::optional<crypto::Tag> reset_token_;
   std::uint64_t peer_instance_;
   DatagramCounters refusals_;
-  std::optional<ChannelSet> read_channels_;
+  wire::ReaderNotice reader_notice_;  ///< The latest one that was sent or received.
   ChannelSet application_channels_;
   wire::OperatorNotice operator_notice_;
   /// Written at the activation, so that the log has no record of a cancelled standby.

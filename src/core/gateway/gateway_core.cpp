@@ -116,12 +116,14 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
 
   std::set<PeerId> take_arrived_peers() override { return listener_.take_arrived_peers(); }
 
-  bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels) override {
+  bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels,
+                         const ChannelSet& new_channels) override {
     const ConnectionId id = robots_[robot].destination.connection_id;
     const endpoint::Session* current = get_sessions().find_session(id);
-    return current != nullptr && current->get_read_channels() != channels &&
+    return current != nullptr &&
+           (!current->has_announced_channels(channels) || (channels & new_channels).any()) &&
            get_sessions().modify_session(now, id, [&](endpoint::Session& session) {
-             session.announce_read_channels(now, channels);
+             session.announce_read_channels(now, channels, new_channels);
            });
   }
 

@@ -56,7 +56,8 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual std::set<PeerId> take_arrived_peers() = 0;
   /// api::InternalGateway documents these three.
   /// Returns false if nothing has changed.
-  virtual bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels) = 0;
+  virtual bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels,
+                                 const ChannelSet& new_channels) = 0;
   [[nodiscard]] virtual bool has_left(PeerId robot) const = 0;
   [[nodiscard]] virtual std::set<PeerId> take_waiting_robots() = 0;
   /// Returns true if datagrams to `robot` wait for transmission.

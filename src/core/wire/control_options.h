@@ -236,8 +236,11 @@ struct ServiceNotice {
 /// The channels that the applications behind the gateway read.
 struct ReaderNotice {
   ChannelSet channels;
+  ChannelSet new_channels;   ///< Those with a new reader since the previous notice.
+  std::uint32_t number = 0;  ///< Counts the notices of a connection from 1.
 
-  using Fields = FieldList<Field<1, &ReaderNotice::channels>>;
+  using Fields = FieldList<Field<1, &ReaderNotice::channels>, Field<2, &ReaderNotice::new_channels>,
+                           Field<3, &ReaderNotice::number>>;
   friend bool operator==(const ReaderNotice&, const ReaderNotice&) = default;
 };
 

@@ -72,12 +72,9 @@ class ClientPort final : public ApplicationPort {
     return context_.routing_version;
   }
 
-  void publish_new_readers() override {
-    for (const PeerId peer : std::exchange(peers_with_new_reader_, {})) {
-      PeerState& state = peers_.at(peer);
-      state.reader_parity = !state.reader_parity;
-      state.routes.version = 0;
-    }
+  [[nodiscard]] ChannelSet take_new_readers(PeerId peer) override {
+    const auto entry = peers_.find(peer);
+    return entry != peers_.end() ? std::exchange(entry->second.new_channels, {}) : ChannelSet{};
   }
 
   void add_readiness(ChannelReadiness& readiness) override {
@@ -124,13 +121,9 @@ class ClientPort final : public ApplicationPort {
       write_to_sender(event, *hint);
       return;
     }
-    Event shared_event = event;
-    if (auto* const readers = std::get_if<ReadChannels>(&shared_event.detail)) {
-      std::erase(readers->channels, kReservedChannel);  // See PeerState::reader_parity.
-    }
-    peer.summary.handle_event(shared_event, peer.identity);
+    peer.summary.handle_event(event, peer.identity);
     for (auto& [client, session] : sessions_) {
-      session.write_event(shared_event);
+      session.write_event(event);
     }
     if (const auto* gap = std::get_if<Gap>(&event.detail)) {
       advance_position(event.peer, event.epoch, gap->first_sequence, gap->count);
@@ -169,7 +162,6 @@ class ClientPort final : public ApplicationPort {
 
   void remove_peer(PeerId peer) override {
     peers_.erase(peer);
-    peers_with_new_reader_.erase(peer);
     for (auto& [client, session] : sessions_) {
       session.remove_peer(peer);
     }
@@ -201,9 +193,7 @@ class ClientPort final : public ApplicationPort {
     Peer identity;
     PeerSummary summary;
     RateAllocator rates;
-    /// Changes after clients have started to read a leased robot. It is announced as the state of
-    /// kReservedChannel, so that the robot gets ReadChannels although no other channel is new.
-    bool reader_parity = false;
+    ChannelSet new_channels;  ///< See take_new_readers.
   };
 
   [[nodiscard]] const Routes* find_routes(PeerId peer) const {
@@ -223,7 +213,7 @@ class ClientPort final : public ApplicationPort {
           routes.receivers.push_back(&session);
         }
       }
-      routes.channels[kReservedChannel] = entry->second.reader_parity;
+      routes.channels.reset(kReservedChannel);
     }
     return &routes;
   }
@@ -266,10 +256,8 @@ class ClientPort final : public ApplicationPort {
     }
     for (auto& [peer, state] : peers_) {
       session.add_peer(peer, state.identity);
-      // The gateway adds the operator's channels to its own, so an operator's parity would hide it.
-      if (is_gateway_ && state.summary.is_leased() && session.has_peer(peer) &&
-          session.get_channels().any()) {
-        peers_with_new_reader_.insert(peer);
+      if (is_gateway_ && state.summary.is_leased() && session.has_peer(peer)) {
+        state.new_channels |= session.get_channels();
       }
       for (const auto& [event, identity] : state.summary.get_entries()) {
         const bool is_connected_event = std::holds_alternative<Connected>(event.detail);
@@ -388,7 +376,6 @@ class ClientPort final : public ApplicationPort {
   io::Timer timer_;
   TimerState timer_state_ = TimerState::idle;
   absl::node_hash_map<PeerId, PeerState> peers_;
-  std::set<PeerId> peers_with_new_reader_;
   SessionContext context_;
   /// The first sequence number of each connection in `context_.positions`. An operator's daemon can
   /// continue a connection of which its predecessor has delivered the earlier ones.

@@ -27,7 +27,7 @@ class ApplicationPort {
   /// Returns a number that increases whenever those channels may have changed for any peer.
   [[nodiscard]] virtual std::uint64_t get_reader_version() const { return 0; }
   /// See takeover::Host.
-  virtual void publish_new_readers() {}
+  [[nodiscard]] virtual ChannelSet take_new_readers(PeerId /*peer*/) { return {}; }
   /// Adds this port's channels to `readiness`.
   virtual void add_readiness(ChannelReadiness& readiness) = 0;
   /// Prefetches what write_delivery needs for `peers`.

@@ -29,10 +29,12 @@ std::uint64_t PortSet::get_reader_version() const {
   return version;
 }
 
-void PortSet::publish_new_readers() {
+ChannelSet PortSet::take_new_readers(PeerId peer) {
+  ChannelSet channels;
   for (const auto& port : ports_) {
-    port->publish_new_readers();
+    channels |= port->take_new_readers(to_port_peer(peer));
   }
+  return channels;
 }
 
 ChannelReadiness PortSet::check_readiness() {

@@ -31,7 +31,7 @@ class PortSet {
   [[nodiscard]] ChannelSet get_read_channels(PeerId peer) const;
   /// See ApplicationPort.
   [[nodiscard]] std::uint64_t get_reader_version() const;
-  void publish_new_readers();
+  [[nodiscard]] ChannelSet take_new_readers(PeerId peer);
   void withdraw_confirmed_copies(const std::set<PeerId>& peers);
   [[nodiscard]] ChannelReadiness check_readiness();
   void prefetch_peers(std::span<const PeerId> peers) const;

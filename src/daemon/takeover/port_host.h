@@ -18,7 +18,9 @@ class PortHost : public takeover::Host {
   [[nodiscard]] std::uint64_t get_reader_version() const override {
     return ports_.get_reader_version();
   }
-  void publish_new_readers() override { ports_.publish_new_readers(); }
+  [[nodiscard]] ChannelSet take_new_readers(PeerId peer) override {
+    return ports_.take_new_readers(peer);
+  }
   [[nodiscard]] SendId get_logged_send_id(SendToken token, SendId send_id) const override {
     return make_logged_send_id(token, send_id);
   }

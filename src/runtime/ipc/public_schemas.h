@@ -98,7 +98,8 @@ struct Schema<LossHint> {
 };
 template <>
 struct Schema<ReadChannels> {
-  using Fields = FieldList<Field<1, &ReadChannels::channels>>;
+  using Fields =
+      FieldList<Field<1, &ReadChannels::channels>, Field<2, &ReadChannels::new_channels>>;
 };
 template <>
 struct Schema<AccessChange> {

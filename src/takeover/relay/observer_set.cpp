@@ -32,22 +32,20 @@ void ObserverSet::post_batch(Direction direction, ChannelId channel, const Relay
 void ObserverSet::handle_connect() {
   numbered_channels_.set();
   announced_channels_ = get_channels();
-  is_keyframe_due_ = false;
+  keyframe_channels_.reset();
 }
 
-void ObserverSet::update_announcement(const ChannelSet& other_channels, bool is_driven) {
+ChannelSet ObserverSet::update_announcement(const ChannelSet& other_channels, bool is_driven) {
   const ChannelSet channels = get_channels() & numbered_channels_;
   const ChannelSet changed_channels = (channels ^ announced_channels_) & ~other_channels;
-  const bool needs_keyframe = is_keyframe_due_ && channels.any() && !has_unnumbered_channels();
-  if (changed_channels.any() || needs_keyframe) {
-    if (!connection_.keyframe_limiter.take_token(forwarder_.get_time(), kKeyframeLimit) &&
-        (is_driven || (changed_channels & channels).none())) {
-      return;
-    }
-    connection_.reader_parity ^= changed_channels.none();
-    is_keyframe_due_ = is_keyframe_due_ && !needs_keyframe;
+  const bool needs_keyframe = (keyframe_channels_ & channels).any() && !has_unnumbered_channels();
+  if ((changed_channels.any() || needs_keyframe) &&
+      !connection_.keyframe_limiter.take_token(forwarder_.get_time(), kKeyframeLimit) &&
+      (is_driven || (changed_channels & channels).none())) {
+    return {};
   }
   announced_channels_ = channels;
+  return needs_keyframe ? std::exchange(keyframe_channels_, {}) : ChannelSet{};
 }
 
 }  // namespace mpdgram::takeover

@@ -6,8 +6,8 @@
 namespace mpdgram::takeover {
 
 /// The observers of one robot at one gateway. Each batch goes once to each of their workers, and
-/// nothing returns from them. They affect the robot only through its ReadChannels events, of which
-/// each costs a keyframe.
+/// nothing returns from them. They affect the robot only through its ReadChannels events, whose
+/// new channels each cost a keyframe.
 class ObserverSet {
  public:
   ObserverSet(Forwarder& forwarder, RobotConnection& connection)
@@ -16,15 +16,15 @@ class ObserverSet {
   void set_observers(const std::vector<Observer>& observers);
   void post_batch(Direction direction, ChannelId channel, const RelayBatch& batch);
 
-  void request_keyframe() { is_keyframe_due_ = true; }
+  void request_keyframes(const ChannelSet& channels) { keyframe_channels_ |= channels; }
   /// Takes LeaseStatus::observed_channels. A camera must not start before its channel has headers.
   void set_numbered_channels(const ChannelSet& channels) { numbered_channels_ = channels; }
   /// Announces all channels at once, so that a move does not pause a camera.
   void handle_connect();
-  /// Changes get_announced_channels, or RobotConnection::reader_parity, if that is due. Beside
-  /// `other_channels`, that causes at most one event per second, unless it starts a camera of a
-  /// robot that is not driven.
-  void update_announcement(const ChannelSet& other_channels, bool is_driven);
+  /// Changes get_announced_channels if that is due, and returns the channels whose keyframes are.
+  /// Beside `other_channels`, that causes at most one event per second, unless it starts a camera
+  /// of a robot that is not driven.
+  [[nodiscard]] ChannelSet update_announcement(const ChannelSet& other_channels, bool is_driven);
 
   [[nodiscard]] const ChannelSet& get_channels(Direction direction = Direction::uplink) const {
     return channels_[static_cast<std::size_t>(direction)];
@@ -46,7 +46,7 @@ class ObserverSet {
   ObservedChannels channels_;
   ChannelSet numbered_channels_;
   ChannelSet announced_channels_;
-  bool is_keyframe_due_ = false;
+  ChannelSet keyframe_channels_;
 };
 
 }  // namespace mpdgram::takeover

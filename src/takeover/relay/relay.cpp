@@ -100,7 +100,6 @@ void Relay::handle_messages(std::span<const RelayMessage> messages) {
 }
 
 void Relay::handle_tick(TimePoint now) {
-  host_.publish_new_readers();
   for (auto& [peer, leg] : robot_legs_) {
     leg.handle_tick(now);
   }
@@ -222,8 +221,8 @@ void Relay::announce_readers(PeerId robot) {
   if (RobotLeg* const leg = find_value(robot_legs_, robot)) {
     leg->announce_readers();
   } else {
-    gateway_.set_read_channels(robot,
-                               get_connection(robot).apply_parity(host_.get_read_channels(robot)));
+    gateway_.set_read_channels(robot, host_.get_read_channels(robot),
+                               host_.take_new_readers(robot));
   }
 }
 

@@ -168,7 +168,7 @@ bool RobotLeg::store_request(const OperatorRequest& message) {
   // The holder's applications request their keyframes with commands.
   if (request.is_observing && &stored != find_holder_request() &&
       (!is_same_observer || stored.state.reader_version != request.state.reader_version)) {
-    observers_.request_keyframe();
+    observers_.request_keyframes(request.get_read_channels());
   }
   const bool is_repetition =
       is_same_observer && message.is_observation() && stored.action == LeaseAction::query;
@@ -340,9 +340,10 @@ void RobotLeg::announce_readers() {
       channels |= request.get_read_channels();
     }
   }
-  observers_.update_announcement(channels, !get_holder_name().empty());
-  gateway_.set_read_channels(
-      peer_, connection_.apply_parity(channels | observers_.get_announced_channels()));
+  const ChannelSet new_channels =
+      observers_.update_announcement(channels, !get_holder_name().empty());
+  gateway_.set_read_channels(peer_, channels | observers_.get_announced_channels(),
+                             new_channels | host_.take_new_readers(peer_));
 }
 
 void RobotLeg::announce_standby() {

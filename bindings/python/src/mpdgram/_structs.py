@@ -254,6 +254,8 @@ class mpdgram_event(ctypes.Structure):
         ("observation", ctypes.c_uint32),
         ("error", ctypes.c_char_p),
         ("link_quality", ctypes.POINTER(mpdgram_link_quality)),
+        ("new_channels", ctypes.POINTER(ctypes.c_uint8)),
+        ("new_channel_count", ctypes.c_size_t),
     ]
 
 

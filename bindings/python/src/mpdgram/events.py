@@ -117,9 +117,11 @@ class ReadChannels(Event):
     """For a robot: the channels that an application of the gateway or of the operator reads.
 
     Until a connection's first such event, any channel may have a reader.
+    `new_channels` may have a reader that needs a keyframe and cannot request it.
     """
 
     channels: frozenset[int]
+    new_channels: frozenset[int] = frozenset()
 
 
 @dataclass(slots=True)
@@ -216,7 +218,8 @@ _EVENT_DECODERS: list[tuple[Callable[..., Event], Callable[[mpdgram_event], tupl
     (PathTable, _decode_path_table),
     (LeaseChange, lambda event: (decode_text(event.operator_name),)),
     (LossHint, _decode_loss_hint),
-    (ReadChannels, lambda event: (frozenset(event.channels[: event.count]),)),
+    (ReadChannels, lambda event: (frozenset(event.channels[: event.count]),
+                                  frozenset(event.new_channels[: event.new_channel_count]))),
     (AccessChange, _decode_access_change),
     (LinkQuality, _decode_link_quality),
 ]
