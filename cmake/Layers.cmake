@@ -26,7 +26,8 @@ set(MPDGRAM_LIBRARY_LAYERS
   src/runtime/driver
   src/api
   src/api/client
-  src/api/c)
+  src/api/c
+  src/video)
 
 set(MPDGRAM_PROGRAM_LAYERS
   src/runtime/reconcile
@@ -60,4 +61,4 @@ set(MPDGRAM_PROGRAM_LAYERS
   src/cli)
 
 # Matches the modules that must not use I/O, clocks, threads or global randomness.
-set(MPDGRAM_SANS_IO_PATTERN "^src/(base|core|takeover)")
+set(MPDGRAM_SANS_IO_PATTERN "^src/(base|core|takeover|video)")

@@ -10,7 +10,7 @@ target_include_directories(mpdgram_gstreamer PUBLIC ${PROJECT_SOURCE_DIR})
 # The codec parsers warn without this definition.
 target_compile_definitions(mpdgram_gstreamer PRIVATE GST_USE_UNSTABLE_API)
 target_link_libraries(mpdgram_gstreamer
-  PUBLIC mpdgram::mpdgram PkgConfig::gstreamer Threads::Threads)
+  PUBLIC mpdgram::mpdgram mpdgram_video PkgConfig::gstreamer Threads::Threads)
 
 add_library(gstmpdgram MODULE plugin.cpp)
 target_compile_definitions(gstmpdgram PRIVATE MPDGRAM_VERSION="${PROJECT_VERSION}")

@@ -1,6 +1,6 @@
 #include "bindings/gstreamer/channel_client.h"
 
-#include "bindings/gstreamer/stall_cause.h"
+#include "bindings/gstreamer/video_types.h"
 
 GST_DEBUG_CATEGORY(mpdgram_debug_category);
 

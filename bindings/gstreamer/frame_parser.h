@@ -6,20 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "mpdgram/datagram.h"
+#include "bindings/gstreamer/video_types.h"
 
 namespace mpdgram::gstreamer {
-
-/// Where an H.264 frame can be split.
-struct SliceLayout {
-  struct Slice {
-    std::size_t offset = 0;
-    std::uint32_t first_macroblock = 0;
-  };
-  std::vector<Slice> slices;
-  /// A hash of the stream's current parameter sets.
-  std::uint32_t format_checksum = 0;
-};
 
 struct FrameDependencies {
   /// Whether decoding can start at this frame, with every output picture exact.

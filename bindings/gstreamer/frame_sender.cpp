@@ -3,7 +3,7 @@
 #include <numeric>
 #include <utility>
 
-#include "bindings/gstreamer/frame_parts.h"
+#include "bindings/gstreamer/video_types.h"
 
 namespace mpdgram::gstreamer {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "bindings/gstreamer/bitrate_controller.h"
 #include "bindings/gstreamer/channel_client.h"
-#include "bindings/gstreamer/frame_message.h"
+#include "bindings/gstreamer/video_types.h"
 #include "bindings/gstreamer/frame_parser.h"
 #include "bindings/gstreamer/keyframe_scheduler.h"
 #include "bindings/gstreamer/output_meter.h"

@@ -5,7 +5,7 @@
 
 #include <functional>
 
-#include "bindings/gstreamer/frame_parts.h"
+#include "bindings/gstreamer/video_types.h"
 #include "bindings/gstreamer/upstream_pad.h"
 
 namespace mpdgram::gstreamer {

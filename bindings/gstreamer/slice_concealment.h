@@ -9,16 +9,9 @@
 #include <span>
 #include <vector>
 
-#include "mpdgram/datagram.h"
+#include "bindings/gstreamer/video_types.h"
 
 namespace mpdgram::gstreamer {
-
-/// Whole NAL units of a frame, in the stream's format.
-struct FramePart {
-  std::vector<std::byte> bytes;
-  /// The index of the macroblock after its last slice, or kEndOfPicture.
-  std::uint32_t macroblock_end = 0;
-};
 
 /// Returns the frame of `parts`, with a slice for each range of macroblocks that they lack.
 /// `keyframe_start` has the latest keyframe's parameter sets and one of its slices. Returns nothing
@@ -26,5 +19,7 @@ struct FramePart {
 /// 8-bit 4:2:0 stream.
 [[nodiscard]] std::optional<std::vector<std::byte>> conceal_missing_slices(
     const GstCaps* caps, Payload keyframe_start, std::span<const FramePart> parts);
+/// A video::Concealer that calls conceal_missing_slices.
+[[nodiscard]] std::optional<std::vector<std::byte>> conceal_frame(std::string_view caps, Payload keyframe_start, std::span<const FramePart> parts);
 
 }  // namespace mpdgram::gstreamer

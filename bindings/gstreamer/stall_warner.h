@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "bindings/gstreamer/channel_client.h"
-#include "bindings/gstreamer/stall_cause.h"
+#include "bindings/gstreamer/video_types.h"
 
 namespace mpdgram::gstreamer {
 

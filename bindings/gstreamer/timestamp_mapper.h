@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "bindings/gstreamer/frame_message.h"
+#include "bindings/gstreamer/video_types.h"
 
 namespace mpdgram::gstreamer {
 

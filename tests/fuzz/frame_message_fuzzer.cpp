@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "bindings/gstreamer/frame_parts.h"
+#include "bindings/gstreamer/video_types.h"
+#include "bindings/gstreamer/slice_concealment.h"
 #include "bindings/gstreamer/stream_caps.h"
 #include "bindings/gstreamer/timestamp_mapper.h"
 
@@ -27,12 +28,12 @@ void check_timestamps(const FrameMessage& message, Duration send_time, Timestamp
   }
 }
 
-void assemble_part(FrameMessage message, FrameAssembler& assembler) {
+void assemble_part(FrameMessage message, video::FrameAssembler& assembler) {
   if (!message.part) {
     return;
   }
   if (!assembler.is_empty() && assembler.get_frame_number() != message.frame_number) {
-    (void)assembler.finish_frame(true);
+    (void)assembler.finish_frame(conceal_frame);
   }
   message.caps = message.caps.empty() ? "video/x-h264" : message.caps;
   assembler.add_part({}, message, {});
@@ -40,7 +41,7 @@ void assemble_part(FrameMessage message, FrameAssembler& assembler) {
 
 void check_messages(Payload input) {
   TimestampMapper mapper;
-  FrameAssembler assembler;
+  video::FrameAssembler assembler;
   for (Duration send_time{}; !input.empty(); send_time += std::chrono::milliseconds{33}) {
     const std::size_t size = std::min(std::to_integer<std::size_t>(input[0]), input.size() - 1);
     if (const auto message = decode_frame_message(input.subspan(1, size))) {

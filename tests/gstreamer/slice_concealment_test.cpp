@@ -4,7 +4,7 @@
 #include <random>
 #include <set>
 
-#include "bindings/gstreamer/frame_parts.h"
+#include "bindings/gstreamer/slice_concealment.h"
 #include "bindings/gstreamer/h264_stream.h"
 #include "gstreamer/gstreamer_test.h"
 #include "gstreamer/h264_clip.h"
@@ -19,7 +19,7 @@ class SliceConcealmentTest : public GstreamerTest, public testing::WithParamInte
   std::vector<Bytes> transfer_frames(std::span<const Bytes> frames,
                                      const std::set<int>& lost_indices) {
     const auto parser = make_frame_parser(caps_.get());
-    FrameAssembler assembler;
+    video::FrameAssembler assembler;
     std::vector<Bytes> results;
     for (const Bytes& frame : frames) {
       const FrameDependencies dependencies = parser->parse_frame(frame);
@@ -37,7 +37,7 @@ class SliceConcealmentTest : public GstreamerTest, public testing::WithParamInte
           assembler.add_part({}, part, {});
         }
       }
-      if (const auto result = assembler.finish_frame(true)) {
+      if (const auto result = assembler.finish_frame(conceal_frame)) {
         results.emplace_back(result->message.frame.begin(), result->message.frame.end());
       }
     }

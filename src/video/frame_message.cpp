@@ -1,10 +1,10 @@
-#include "bindings/gstreamer/frame_message.h"
+#include "video/frame_message.h"
 
 #include <algorithm>
 #include <limits>
 #include <utility>
 
-namespace mpdgram::gstreamer {
+namespace mpdgram::video {
 namespace {
 
 using std::chrono::microseconds;
@@ -146,4 +146,4 @@ std::optional<FrameMessage> decode_frame_message(Payload bytes) {
   return message;
 }
 
-}  // namespace mpdgram::gstreamer
+}  // namespace mpdgram::video

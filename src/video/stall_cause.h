@@ -4,7 +4,7 @@
 
 #include "mpdgram/datagram.h"
 
-namespace mpdgram::gstreamer {
+namespace mpdgram::video {
 
 /// Why a viewer gets no picture. Of several, the first explains the others. Stall reports carry the
 /// values, so they must not change.
@@ -31,4 +31,4 @@ inline constexpr std::size_t kStallCauseCount = 15;
 /// Returns sentences that state `cause` and its remedy.
 [[nodiscard]] const char* describe_stall(StallCause cause);
 
-}  // namespace mpdgram::gstreamer
+}  // namespace mpdgram::video

@@ -1,10 +1,9 @@
-#include "bindings/gstreamer/frame_parts.h"
+#include "video/frame_parts.h"
 
+#include <algorithm>
 #include <utility>
 
-#include "bindings/gstreamer/stream_caps.h"
-
-namespace mpdgram::gstreamer {
+namespace mpdgram::video {
 namespace {
 
 /// For an access unit delimiter, which the encoder's limit of a slice's size does not count.
@@ -106,7 +105,7 @@ bool FrameAssembler::complete_keyframe(std::vector<FramePart>& parts) {
   return true;
 }
 
-std::optional<AssembledFrame> FrameAssembler::finish_frame(bool conceals) {
+std::optional<AssembledFrame> FrameAssembler::finish_frame(Concealer concealer) {
   std::vector<FramePart> parts = std::exchange(parts_, {});
   AssembledFrame result{first_part_, deadline_, lifetime_};
   if (first_part_.type == MessageType::keyframe) {
@@ -123,8 +122,7 @@ std::optional<AssembledFrame> FrameAssembler::finish_frame(bool conceals) {
       append_all(frame_, part.bytes);
     }
   } else {
-    const auto caps = conceals && header_ ? parse_untrusted_caps(header_->caps) : nullptr;
-    auto frame = caps ? conceal_missing_slices(caps.get(), keyframe_start_, parts) : std::nullopt;
+    auto frame = concealer != nullptr && header_ ? concealer(header_->caps, keyframe_start_, parts) : std::nullopt;
     if (!frame) {
       return std::nullopt;
     }
@@ -134,4 +132,4 @@ std::optional<AssembledFrame> FrameAssembler::finish_frame(bool conceals) {
   return result;
 }
 
-}  // namespace mpdgram::gstreamer
+}  // namespace mpdgram::video

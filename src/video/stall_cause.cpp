@@ -1,6 +1,6 @@
-#include "bindings/gstreamer/stall_cause.h"
+#include "video/stall_cause.h"
 
-namespace mpdgram::gstreamer {
+namespace mpdgram::video {
 
 StallCause get_stall_cause(RefusalReason reason) {
   switch (reason) {
@@ -62,4 +62,4 @@ const char* describe_stall(StallCause cause) {
   return "Nothing arrives on the channel. Check that an mpdgramsink runs with the same `channel`.";
 }
 
-}  // namespace mpdgram::gstreamer
+}  // namespace mpdgram::video

@@ -1,6 +1,6 @@
 #pragma once
 
-// The messages between mpdgramsink and mpdgramsrc. docs/reference/video-messages.md has the layout.
+// The messages between mpdgramsink and its viewers. docs/reference/video-messages.md has the layout.
 
 #include <cstdint>
 #include <optional>
@@ -9,7 +9,7 @@
 
 #include "mpdgram/datagram.h"
 
-namespace mpdgram::gstreamer {
+namespace mpdgram::video {
 
 enum class MessageType : std::uint8_t {
   keyframe = 1,
@@ -58,4 +58,4 @@ struct FrameMessage {
 /// The result refers to `bytes`. Returns nothing if they are malformed.
 [[nodiscard]] std::optional<FrameMessage> decode_frame_message(Payload bytes);
 
-}  // namespace mpdgram::gstreamer
+}  // namespace mpdgram::video
