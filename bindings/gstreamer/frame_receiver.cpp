@@ -8,7 +8,9 @@
 namespace mpdgram::gstreamer {
 
 FrameReceiver::FrameReceiver(Client& client, ReceiverSettings settings)
-    : FrameStream(settings.channel, settings.conceals ? conceal_frame : nullptr), client_(client), settings_(std::move(settings)) {}
+    : FrameStream(settings.channel, settings.conceals ? conceal_frame : nullptr),
+      client_(client),
+      settings_(std::move(settings)) {}
 
 std::optional<ReceivedFrame> FrameReceiver::receive_frame() {
   client_.process();

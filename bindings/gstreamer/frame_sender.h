@@ -5,11 +5,11 @@
 
 #include "bindings/gstreamer/bitrate_controller.h"
 #include "bindings/gstreamer/channel_client.h"
-#include "bindings/gstreamer/video_types.h"
 #include "bindings/gstreamer/frame_parser.h"
 #include "bindings/gstreamer/keyframe_scheduler.h"
 #include "bindings/gstreamer/output_meter.h"
 #include "bindings/gstreamer/stall_detector.h"
+#include "bindings/gstreamer/video_types.h"
 
 namespace mpdgram::gstreamer {
 

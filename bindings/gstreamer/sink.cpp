@@ -5,8 +5,8 @@
 
 #include <functional>
 
-#include "bindings/gstreamer/video_types.h"
 #include "bindings/gstreamer/upstream_pad.h"
+#include "bindings/gstreamer/video_types.h"
 
 namespace mpdgram::gstreamer {
 namespace {

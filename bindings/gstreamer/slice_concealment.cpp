@@ -133,9 +133,11 @@ std::optional<Bytes> conceal_missing_slices(const GstCaps* caps, Payload keyfram
   return frame;
 }
 
-std::optional<Bytes> conceal_frame(std::string_view caps, Payload keyframe_start, std::span<const FramePart> parts) {
+std::optional<Bytes> conceal_frame(std::string_view caps, Payload keyframe_start,
+                                   std::span<const FramePart> parts) {
   const auto parsed_caps = parse_untrusted_caps(caps);
-  return parsed_caps ? conceal_missing_slices(parsed_caps.get(), keyframe_start, parts) : std::nullopt;
+  return parsed_caps ? conceal_missing_slices(parsed_caps.get(), keyframe_start, parts)
+                     : std::nullopt;
 }
 
 }  // namespace mpdgram::gstreamer

@@ -20,6 +20,8 @@ namespace mpdgram::gstreamer {
 [[nodiscard]] std::optional<std::vector<std::byte>> conceal_missing_slices(
     const GstCaps* caps, Payload keyframe_start, std::span<const FramePart> parts);
 /// A video::Concealer that calls conceal_missing_slices.
-[[nodiscard]] std::optional<std::vector<std::byte>> conceal_frame(std::string_view caps, Payload keyframe_start, std::span<const FramePart> parts);
+[[nodiscard]] std::optional<std::vector<std::byte>> conceal_frame(std::string_view caps,
+                                                                  Payload keyframe_start,
+                                                                  std::span<const FramePart> parts);
 
 }  // namespace mpdgram::gstreamer

@@ -5,13 +5,20 @@
 #include "api/internal_endpoint.h"
 #include "runtime/io/clock.h"
 
+namespace mpdgram::driver {
+class GatewayStore;
+}  // namespace mpdgram::driver
+
 namespace mpdgram::api {
 
 [[nodiscard]] Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& config,
                                                                        const io::Clock& clock);
 /// The caller must hold the lock of the state directory. A takeover does not wait for the disk.
+/// With `shared_gateways`, which the stations of one thread may share, the station is ephemeral:
+/// no later one has its key, so it stores no epoch.
 [[nodiscard]] Result<std::unique_ptr<InternalStation>> open_socket_station(
-    const RobotConfig& config, const io::Clock& clock);
+    const RobotConfig& config, const io::Clock& clock,
+    std::shared_ptr<driver::GatewayStore> shared_gateways = nullptr);
 
 /// The workers share `directory`, or if that is null, one of `config.robots`.
 [[nodiscard]] Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(

@@ -24,8 +24,8 @@ class RobotDriver final : public driver::SocketDriver {
  public:
   RobotDriver(std::unique_ptr<RandomSource> random, robot::InitiatorCore& core,
               std::unique_ptr<endpoint::EndpointCore> core_owner, driver::DriverResources resources,
-              const driver::DriverOptions& options, log::EpochStore epoch_store,
-              std::unique_ptr<driver::GatewayStore> gateway_store, bool is_operator)
+              const driver::DriverOptions& options, std::optional<log::EpochStore> epoch_store,
+              std::shared_ptr<driver::GatewayStore> gateway_store, bool is_operator)
       : driver::SocketDriver(std::move(random), std::move(core_owner), std::move(resources),
                              options),
         core_(core),
@@ -52,8 +52,8 @@ class RobotDriver final : public driver::SocketDriver {
 
   void complete_statistics(Statistics& statistics) const override {
     driver::SocketDriver::complete_statistics(statistics);
-    if (statistics.state_error.empty() && epoch_store_.get_error()) {
-      statistics.state_error = epoch_store_.get_error()->message;
+    if (statistics.state_error.empty() && epoch_store_ && epoch_store_->get_error()) {
+      statistics.state_error = epoch_store_->get_error()->message;
     }
     if (statistics.state_error.empty()) {
       statistics.state_error = gateway_store_->get_error();
@@ -111,13 +111,15 @@ class RobotDriver final : public driver::SocketDriver {
     if (auto reports = binder_.check_reachability(now); reports && monitor_) {
       monitor_->set_reports(std::move(*reports));
     }
-    epoch_store_.update_latest_epoch(core_.get_latest_epoch());
-    core_.set_epoch_limit(epoch_store_.get_epoch_limit());
+    if (epoch_store_) {
+      epoch_store_->update_latest_epoch(core_.get_latest_epoch());
+      core_.set_epoch_limit(epoch_store_->get_epoch_limit());
+    }
   }
 
   robot::InitiatorCore& core_;
-  log::EpochStore epoch_store_;
-  std::unique_ptr<driver::GatewayStore> gateway_store_;
+  std::optional<log::EpochStore> epoch_store_;  ///< Empty for a key that ends with the endpoint.
+  std::shared_ptr<driver::GatewayStore> gateway_store_;
   std::vector<GatewayAddress> gateways_;  ///< Indexed by PeerId.
   std::vector<paths::PathSelector> configured_selectors_;
   TimePoint selector_retry_time_ = kNever;
@@ -141,15 +143,17 @@ bool has_aes_instructions() {
 }
 
 robot::RobotCoreConfig make_core_config(const RobotConfig& config,
-                                        const log::EpochStore& epoch_store,
+                                        const std::optional<log::EpochStore>& epoch_store,
                                         const driver::GatewayStore& gateway_store) {
-  robot::RobotCoreConfig core_config{.private_key = config.private_key,
-                                     .first_epoch = epoch_store.get_first_epoch(),
-                                     .accepts_clock_epoch = epoch_store.accepts_clock_epoch(),
-                                     .policy = config.policy,
-                                     .has_aes_instructions = has_aes_instructions(),
-                                     .membership = gateway_store.get_membership(),
-                                     .instance = log::generate_identifier()};
+  robot::RobotCoreConfig core_config{
+      .private_key = config.private_key,
+      .first_epoch = epoch_store ? epoch_store->get_first_epoch()
+                                 : log::to_epoch(std::chrono::system_clock::now()),
+      .accepts_clock_epoch = !epoch_store || epoch_store->accepts_clock_epoch(),
+      .policy = config.policy,
+      .has_aes_instructions = has_aes_instructions(),
+      .membership = gateway_store.get_membership(),
+      .instance = log::generate_identifier()};
   for (const GatewayAddress& gateway : config.gateways) {
     core_config.gateways.push_back({gateway.address, gateway.public_key});
   }
@@ -157,11 +161,13 @@ robot::RobotCoreConfig make_core_config(const RobotConfig& config,
 }
 
 /// Returns the result of `make_adapter` for the core of `make_core` and its running driver.
-/// `operator_run` is null for a robot.
+/// `operator_run` is null for a robot. `gateway_store` is null unless the station is ephemeral.
 template <typename Interface>
-Result<std::unique_ptr<Interface>> open_initiator(const RobotConfig& config, const io::Clock& clock,
-                                                  const std::shared_ptr<log::Run>& operator_run,
-                                                  const auto& make_core, const auto& make_adapter) {
+Result<std::unique_ptr<Interface>> open_initiator(
+    const RobotConfig& config, const io::Clock& clock,
+    const std::shared_ptr<log::Run>& operator_run,
+    std::shared_ptr<driver::GatewayStore> gateway_store, const auto& make_core,
+    const auto& make_adapter) {
   if (const auto valid =
           check_all(driver::check_openssl_algorithms(), validate_endpoint_config(config));
       !valid) {
@@ -184,9 +190,11 @@ Result<std::unique_ptr<Interface>> open_initiator(const RobotConfig& config, con
   if (!resources) {
     return tl::unexpected{resources.error()};
   }
-  auto gateway_store = std::make_unique<driver::GatewayStore>(config, operator_run != nullptr);
-  log::EpochStore epoch_store{config.state_directory, std::chrono::system_clock::now(),
-                              disk_access};
+  std::optional<log::EpochStore> epoch_store;
+  if (!gateway_store) {
+    gateway_store = std::make_shared<driver::GatewayStore>(config, operator_run != nullptr);
+    epoch_store.emplace(config.state_directory, std::chrono::system_clock::now(), disk_access);
+  }
   auto random = std::make_unique<driver::SystemRandomSource>();
   auto core_owner =
       make_core(clock.get_time(), make_core_config(config, epoch_store, *gateway_store), *random);
@@ -210,20 +218,21 @@ Result<std::unique_ptr<Interface>> open_initiator(const RobotConfig& config, con
 Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& config,
                                                          const io::Clock& clock) {
   return open_initiator<InternalRobot>(
-      config, clock, nullptr, robot::make_robot_core,
+      config, clock, nullptr, nullptr, robot::make_robot_core,
       [](robot::RobotCore& core, std::unique_ptr<RobotDriver> driver) {
         paths::PathRegistry& registry = driver->get_registry();
         return make_robot_adapter(core, registry, std::move(driver));
       });
 }
 
-Result<std::unique_ptr<InternalStation>> open_socket_station(const RobotConfig& config,
-                                                             const io::Clock& clock) {
+Result<std::unique_ptr<InternalStation>> open_socket_station(
+    const RobotConfig& config, const io::Clock& clock,
+    std::shared_ptr<driver::GatewayStore> shared_gateways) {
   const auto run = std::make_shared<log::Run>(config.state_directory,
                                               std::vector{derive_public_key(config.private_key)},
                                               /*is_operator=*/true);
-  return open_initiator<InternalStation>(config, clock, run, station::make_station_core,
-                                         make_station_adapter);
+  return open_initiator<InternalStation>(config, clock, run, std::move(shared_gateways),
+                                         station::make_station_core, make_station_adapter);
 }
 
 }  // namespace api

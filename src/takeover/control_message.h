@@ -177,7 +177,9 @@ struct LeaseRequest {
   bool is_command_route = false;    ///< Further commands may follow through this gateway.
   Milliseconds operator_rtt{};      ///< The round-trip time between the operator and this gateway.
   TakeoverHealth health;
-  SendRate operator_rate;  ///< Set by the gateway to its send rate towards the operator.
+  /// The most that the operator's applications can take, or 0 for no limit. The gateway lowers it
+  /// to its send rate towards the operator.
+  SendRate operator_rate;
   /// To a gateway, the robot's name. To a robot, the operator's, as authenticated by the gateway.
   std::string_view name;
   /// The channels that the operator's applications read.

@@ -1,6 +1,7 @@
 #pragma once
 
-// The messages between mpdgramsink and its viewers. docs/reference/video-messages.md has the layout.
+// The messages between mpdgramsink and its viewers. docs/reference/video-messages.md has the
+// layout.
 
 #include <cstdint>
 #include <optional>

@@ -122,7 +122,8 @@ std::optional<AssembledFrame> FrameAssembler::finish_frame(Concealer concealer) 
       append_all(frame_, part.bytes);
     }
   } else {
-    auto frame = concealer != nullptr && header_ ? concealer(header_->caps, keyframe_start_, parts) : std::nullopt;
+    auto frame = concealer != nullptr && header_ ? concealer(header_->caps, keyframe_start_, parts)
+                                                 : std::nullopt;
     if (!frame) {
       return std::nullopt;
     }

@@ -37,7 +37,9 @@ struct FramePart {
 
 /// Returns a frame for the `parts` of one that has lost slices, or nothing if too much is missing.
 /// `keyframe_start` has the latest keyframe's parameter sets and one of its slices.
-using Concealer = std::optional<std::vector<std::byte>> (*)(std::string_view caps, Payload keyframe_start, std::span<const FramePart> parts);
+using Concealer = std::optional<std::vector<std::byte>> (*)(std::string_view caps,
+                                                            Payload keyframe_start,
+                                                            std::span<const FramePart> parts);
 
 struct AssembledFrame {
   FrameMessage message;  ///< Refers to the assembler, until its next finish_frame.

@@ -10,7 +10,8 @@ constexpr Duration kMinRequestInterval = std::chrono::milliseconds{50};
 
 }  // namespace
 
-FrameStream::FrameStream(ChannelId channel, Concealer concealer) : channel_(channel), concealer_(concealer) {
+FrameStream::FrameStream(ChannelId channel, Concealer concealer)
+    : channel_(channel), concealer_(concealer) {
   cause_times_.fill(TimePoint::min());
 }
 
@@ -46,8 +47,7 @@ std::optional<DecodableFrame> FrameStream::handle_datagram(const Datagram& datag
 
 std::optional<DecodableFrame> FrameStream::finish_assembly() {
   const auto frame = assembler_.finish_frame(concealer_);
-  const Duration remaining_lifetime =
-      frame ? frame->deadline - get_time() : Duration::min();
+  const Duration remaining_lifetime = frame ? frame->deadline - get_time() : Duration::min();
   if (remaining_lifetime < Duration::zero()) {
     // The next frame shows whether this one was a reference, and then requests a keyframe.
     record_cause(StallCause::datagrams_lost);
@@ -135,9 +135,9 @@ void FrameStream::request_keyframe(std::uint64_t frame_number, Duration frame_li
   if (const TimePoint now = get_time(); now >= next_request_time_) {
     next_request_time_ = now + kMinRequestInterval;
     send_request(encode_frame_message({MessageType::keyframe_request, frame_number}),
-                       {.channel = channel_,
-                        .priority = Priority::high,
-                        .lifetime = std::clamp(frame_lifetime, kDefaultLifetime, kMaxLifetime)});
+                 {.channel = channel_,
+                  .priority = Priority::high,
+                  .lifetime = std::clamp(frame_lifetime, kDefaultLifetime, kMaxLifetime)});
   }
 }
 

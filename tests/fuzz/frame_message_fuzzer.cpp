@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "bindings/gstreamer/video_types.h"
 #include "bindings/gstreamer/slice_concealment.h"
 #include "bindings/gstreamer/stream_caps.h"
 #include "bindings/gstreamer/timestamp_mapper.h"
+#include "bindings/gstreamer/video_types.h"
 
 namespace mpdgram::gstreamer {
 namespace {

@@ -4,8 +4,8 @@
 #include <random>
 #include <set>
 
-#include "bindings/gstreamer/slice_concealment.h"
 #include "bindings/gstreamer/h264_stream.h"
+#include "bindings/gstreamer/slice_concealment.h"
 #include "gstreamer/gstreamer_test.h"
 #include "gstreamer/h264_clip.h"
 

@@ -11,6 +11,18 @@ TEST_F(RelayTest, ForwardsRequestWithAuthenticatedOperatorName) {
             RequestProgress::forwarded);
 }
 
+TEST_F(RelayTest, ForwardsLowerOfOperatorsLimitAndRateOfItsLeg) {
+  ON_CALL(operator_side, get_send_rate).WillByDefault(testing::Return(SendRate{5000}));
+  grant_lease_to_alice();
+  for (const auto& [limit, expected_rate] : {std::pair{0U, 5000U}, {3000U, 3000U}, {9000U, 5000U}}) {
+    LeaseRequest request = make_acquisition();
+    request.action = LeaseAction::renew;
+    request.operator_rate.bits_per_second = limit;
+    receive_message(kAlice, request);
+    EXPECT_EQ(robot_side.sent.at(0).decode_message<LeaseRequest>().operator_rate.bits_per_second, expected_rate);
+  }
+}
+
 TEST_F(RelayTest, CommandKeepsItsDeadlineAndPriority) {
   grant_lease_to_alice();
   receive_message(kAlice, Command{kSession, 0, {1}, to_payload("go")});

@@ -1,3 +1,5 @@
+#include "daemon/services/operator_service.h"
+
 #include <algorithm>
 
 #include "api/socket_endpoints.h"
@@ -17,7 +19,6 @@
 #include "runtime/log/log_config.h"
 #include "runtime/log/state_lock.h"
 #include "takeover/lease_policy.h"
-#include "takeover/operator/operator_station.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -45,29 +46,34 @@ Result<std::unique_ptr<api::InternalStation>> open_station(RobotConfig config) {
 }
 
 takeover::StationConfig make_station_config(const OperatorServiceConfig& config,
-                                            StreamEpochStore& epoch_store) {
+                                            StreamEpochStore* epoch_store) {
   Duration max_lifetime = config.channels.empty() ? kMaxLifetime : kMinLifetime;
   for (const ChannelConfig& channel : config.channels) {
     max_lifetime = std::max(max_lifetime, channel.send_options.lifetime);
   }
-  return {config.acquire_timeout, max_lifetime, config.command_channel_offset,
-          epoch_store.load_epoch(config.robot_name.value_or("")),
-          std::bind_front(&StreamEpochStore::store_epoch, &epoch_store)};
+  takeover::StationConfig station{config.acquire_timeout, max_lifetime,
+                                  config.command_channel_offset};
+  if (epoch_store != nullptr) {
+    station.latest_epoch = epoch_store->load_epoch(config.robot_name.value_or(""));
+    station.store_epoch = std::bind_front(&StreamEpochStore::store_epoch, epoch_store);
+  }
+  return station;
 }
 
 /// Connects an operator's applications to the robots that it drives and observes. The UDP channels
 /// belong to the driven robot. With OperatorServiceConfig::robot_name, so do the clients, and the
 /// service ends with that robot's takeover.
-class OperatorService final : public Service, public PeerSender, public DaemonControl {
+class OperatorService final : public EmbeddedOperator, public PeerSender {
  public:
   OperatorService(const OperatorServiceConfig& config, io::Poller& poller, io::Timer timer,
-                  std::unique_ptr<api::InternalStation> endpoint)
+                  std::unique_ptr<api::InternalStation> endpoint,
+                  std::unique_ptr<StreamEpochStore> epoch_store)
       : has_one_robot_(config.robot_name.has_value()),
         timer_(std::move(timer)),
         endpoint_(std::move(endpoint)),
         ports_(*this, poller, has_one_robot_ ? PortSet::Peers::single : PortSet::Peers::selected),
-        epoch_store_(config.endpoint),
-        station_(make_station_config(config, epoch_store_), *endpoint_, host_) {
+        epoch_store_(std::move(epoch_store)),
+        station_(make_station_config(config, epoch_store_.get()), *endpoint_, host_) {
     robots_.front().name = config.robot_name.value_or("");
     // A client learns the position of a command in its takeover, not in a connection.
     endpoint_->set_transmission_observer(
@@ -76,11 +82,17 @@ class OperatorService final : public Service, public PeerSender, public DaemonCo
         });
   }
 
+  [[nodiscard]] PortSet& get_ports() override { return ports_; }
+  [[nodiscard]] takeover::OperatorStation& get_station() override { return station_; }
+
+  [[nodiscard]] Result<void> add_descriptors(io::Poller& poller) {
+    return check_all(poller.add_descriptor(timer_.get_descriptor(), kTakeoverTimerToken),
+                     poller.add_descriptor(endpoint_->get_descriptor(), kEndpointToken));
+  }
+
   [[nodiscard]] Result<void> open_sockets(const OperatorServiceConfig& config, io::Poller& poller) {
     return check_all(
-               poller.add_descriptor(timer_.get_descriptor(), kTakeoverTimerToken),
-               poller.add_descriptor(endpoint_->get_descriptor(), kEndpointToken),
-               add_udp_port(ports_, config.channels),
+               add_descriptors(poller), add_udp_port(ports_, config.channels),
                add_client_port(
                    ports_, get_client_socket_path(config),
                    has_one_robot_ ? ipc::PeerKind::leased_robot : ipc::PeerKind::chosen_robots,
@@ -305,7 +317,7 @@ class OperatorService final : public Service, public PeerSender, public DaemonCo
   std::map<std::string, PeerId> peers_;
   PortSet ports_;
   EventHost host_{*this};
-  StreamEpochStore epoch_store_;
+  std::unique_ptr<StreamEpochStore> epoch_store_;  ///< May be null.
   takeover::OperatorStation station_;
   TimePoint grant_time_ = kNever;  ///< When the driven robot's lease became active, if it is.
   Result<void> result_;
@@ -314,6 +326,17 @@ class OperatorService final : public Service, public PeerSender, public DaemonCo
 };
 
 }  // namespace
+
+Result<std::unique_ptr<EmbeddedOperator>> open_embedded_operator(
+    Duration acquire_timeout, io::Poller& poller, std::unique_ptr<api::InternalStation> endpoint) {
+  return io::Timer::open().and_then([&](io::Timer timer) {
+    auto service =
+        std::make_unique<OperatorService>(OperatorServiceConfig{.acquire_timeout = acquire_timeout},
+                                          poller, std::move(timer), std::move(endpoint), nullptr);
+    return service->add_descriptors(poller).map(
+        [&]() -> std::unique_ptr<EmbeddedOperator> { return std::move(service); });
+  });
+}
 
 Result<void> run_operator(const OperatorServiceConfig& config) {
   const auto lock = log::lock_state_directory(config.endpoint.state_directory);
@@ -325,8 +348,9 @@ Result<void> run_operator(const OperatorServiceConfig& config) {
     const std::jthread retention_thread =
         io::start_background_thread([&config] { delete_expired_link_segments(config.endpoint); });
     Worker& worker = supervisor->get_worker(0);
-    auto service = std::make_unique<OperatorService>(config, worker.get_poller(), std::move(*timer),
-                                                     std::move(*station));
+    auto service = std::make_unique<OperatorService>(
+        config, worker.get_poller(), std::move(*timer), std::move(*station),
+        std::make_unique<StreamEpochStore>(config.endpoint));
     OperatorService& running_service = *service;
     worker.set_service(std::move(service));
     return running_service.open_sockets(config, worker.get_poller())

@@ -32,6 +32,8 @@ class OperatorStation {
   [[nodiscard]] SendResult send_commands(PeerId robot, Batch batch, const SendOptions& options);
   /// Tells the gateways at once if an application reads a further channel.
   void announce_readers();
+  /// Bounds the rate that the driven robot publishes, from the next request on. 0 ends the limit.
+  void limit_rate(std::uint64_t bits_per_second) { context_.max_bits_per_second = bits_per_second; }
 
   /// Returns the robots that it drives or observes, or whose commands await their outcomes.
   [[nodiscard]] const std::map<PeerId, RobotClient>& get_robots() const { return robots_; }

@@ -600,6 +600,7 @@ void RobotClient::send_request(const Link& link, const SendOptions& options) {
       .is_command_route = route_.is_in_use(link),
       .operator_rtt = std::chrono::ceil<Milliseconds>(link.get_status().rtt),
       .health = reporter_.get_health(),
+      .operator_rate = {.bits_per_second = context_.max_bits_per_second},
       .name = get_name(),
       .read_channels = list_channels(get_read_channels(Direction::uplink)),
       .state = {.robot_epoch =

@@ -35,6 +35,7 @@ struct StationContext {
   std::deque<Link> links;
   std::string incompatibility;  ///< Describes the latest Unsupported message of a gateway.
   TimePoint timeout = kNever;   ///< No robot needs handle_timeout earlier.
+  std::uint64_t max_bits_per_second = 0;  ///< See OperatorStation::limit_rate.
 
   /// Logs and returns a refusal that the endpoint has not seen.
   [[nodiscard]] SendResult refuse_commands(Batch batch, RefusalReason reason) const;

@@ -63,7 +63,11 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
   request.session = permissions.may_drive ? request.session : SessionId{};
   request.is_supervisor = permissions.may_preempt;
   request.state.is_searching &= permissions.may_drive;
-  request.operator_rate = is_query ? SendRate{} : gateway_.get_send_rate(peer_);
+  const SendRate leg_rate = is_query ? SendRate{} : gateway_.get_send_rate(peer_);
+  if (const auto limit = request.operator_rate.bits_per_second;
+      limit == 0 || limit >= leg_rate.bits_per_second) {
+    request.operator_rate = leg_rate;
+  }
   request.gateway_age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
   std::string robot_name{std::exchange(request.name, {})};
   route_request(
