@@ -4,6 +4,7 @@
 #include <random>
 #include <set>
 
+#include "bindings/gstreamer/frame_parser.h"
 #include "bindings/gstreamer/h264_stream.h"
 #include "bindings/gstreamer/slice_concealment.h"
 #include "gstreamer/gstreamer_test.h"

@@ -14,12 +14,14 @@ TEST_F(RelayTest, ForwardsRequestWithAuthenticatedOperatorName) {
 TEST_F(RelayTest, ForwardsLowerOfOperatorsLimitAndRateOfItsLeg) {
   ON_CALL(operator_side, get_send_rate).WillByDefault(testing::Return(SendRate{5000}));
   grant_lease_to_alice();
-  for (const auto& [limit, expected_rate] : {std::pair{0U, 5000U}, {3000U, 3000U}, {9000U, 5000U}}) {
+  for (const auto& [limit, expected_rate] :
+       {std::pair{0U, 5000U}, {3000U, 3000U}, {9000U, 5000U}}) {
     LeaseRequest request = make_acquisition();
     request.action = LeaseAction::renew;
     request.operator_rate.bits_per_second = limit;
     receive_message(kAlice, request);
-    EXPECT_EQ(robot_side.sent.at(0).decode_message<LeaseRequest>().operator_rate.bits_per_second, expected_rate);
+    EXPECT_EQ(robot_side.sent.at(0).decode_message<LeaseRequest>().operator_rate.bits_per_second,
+              expected_rate);
   }
 }
 
