@@ -34,6 +34,7 @@ set(MPDGRAM_PROGRAM_LAYERS
   src/runtime/timeline
   src/runtime/settings
   src/runtime/program
+  src/grant
   src/takeover
   src/takeover/stream
   src/takeover/lease
@@ -61,4 +62,4 @@ set(MPDGRAM_PROGRAM_LAYERS
   src/cli)
 
 # Matches the modules that must not use I/O, clocks, threads or global randomness.
-set(MPDGRAM_SANS_IO_PATTERN "^src/(base|core|takeover|video)")
+set(MPDGRAM_SANS_IO_PATTERN "^src/(base|core|grant|takeover|video)")

@@ -1,6 +1,6 @@
 #pragma once
 
-// Like load_private_key and save_private_key. Neither kind of key loads as the other.
+// Like load_private_key and save_private_key. No kind of key loads as another.
 
 #include <filesystem>
 
@@ -11,5 +11,10 @@ namespace mpdgram::api {
 [[nodiscard]] Result<crypto::SigningKey> load_authority_key(const std::filesystem::path& path);
 [[nodiscard]] Result<void> save_authority_key(const std::filesystem::path& path,
                                               const crypto::SigningKey& key);
+
+/// An issuer's key signs grants. It is in PEM, which JWT libraries read.
+[[nodiscard]] Result<crypto::SigningKey> load_issuer_key(const std::filesystem::path& path);
+[[nodiscard]] Result<void> save_issuer_key(const std::filesystem::path& path,
+                                           const crypto::SigningKey& key);
 
 }  // namespace mpdgram::api

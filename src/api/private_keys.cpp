@@ -66,37 +66,49 @@ int write_and_close(int descriptor, std::string_view text) {
   return error;
 }
 
-Result<PrivateKey> load_key_file(const std::filesystem::path& path, std::string_view prefix) {
+/// Returns the result of `parse_text` for the file's content.
+template <typename Key>
+Result<Key> read_key_file(const std::filesystem::path& path, const auto& parse_text) {
   auto text = read_text_file(path, kMaxKeyFileSize);
   if (!text) {
     const auto& [message, code] = text.error();
     return make_error(code == ErrorCode::invalid_argument ? ErrorCode::invalid_key : code, "{}",
                       redact_private_keys(message));
   }
-  auto key = parse_private_key_file(path.string(), *text, prefix);
+  Result<Key> key = parse_text(*text);
   crypto::wipe_text(*text);
   return key;
 }
 
-Result<void> save_key_file(const std::filesystem::path& path, const PrivateKey& key,
-                           std::string_view prefix) {
+Result<PrivateKey> load_key_file(const std::filesystem::path& path, std::string_view prefix) {
+  return read_key_file<PrivateKey>(path, [&](std::string_view text) {
+    return parse_private_key_file(path.string(), text, prefix);
+  });
+}
+
+Result<void> create_key_file(const std::filesystem::path& path, std::string_view text) {
   const int descriptor =
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor < 0) {
     return io::make_system_error(path.string() + ": cannot create the key file");
   }
+  if (const int error = write_and_close(descriptor, text); error != 0) {
+    ::unlink(path.c_str());
+    return io::make_system_error(path.string() + ": cannot write the key file", error);
+  }
+  return {};
+}
+
+Result<void> save_key_file(const std::filesystem::path& path, const PrivateKey& key,
+                           std::string_view prefix) {
   std::string encoded_key = crypto::encode_key(key.bytes);
   std::string text;
   text.reserve(kMaxKeyFileSize);  // A reallocation would leave a copy that is not wiped.
   text.append(prefix).append(encoded_key).push_back('\n');
   crypto::wipe_text(encoded_key);
-  const int error = write_and_close(descriptor, text);
+  auto result = create_key_file(path, text);
   crypto::wipe_text(text);
-  if (error != 0) {
-    ::unlink(path.c_str());
-    return io::make_system_error(path.string() + ": cannot write the key file", error);
-  }
-  return {};
+  return result;
 }
 
 }  // namespace
@@ -123,6 +135,27 @@ Result<crypto::SigningKey> api::load_authority_key(const std::filesystem::path& 
 Result<void> api::save_authority_key(const std::filesystem::path& path,
                                      const crypto::SigningKey& key) {
   return save_key_file(path, key.seed, kAuthorityKeyPrefix);
+}
+
+Result<crypto::SigningKey> api::load_issuer_key(const std::filesystem::path& path) {
+  return read_key_file<crypto::SigningKey>(
+      path, [&](std::string_view text) -> Result<crypto::SigningKey> {
+        if (const auto key = crypto::decode_pem(text)) {
+          return *key;
+        }
+        return make_error(ErrorCode::invalid_key,
+                          "{}: expected an unencrypted Ed25519 private key in PEM, as from "
+                          "'mpdgram keygen --issuer'",
+                          path.string());
+      });
+}
+
+Result<void> api::save_issuer_key(const std::filesystem::path& path,
+                                  const crypto::SigningKey& key) {
+  std::string text = crypto::encode_pem(key);
+  auto result = create_key_file(path, text);
+  crypto::wipe_text(text);
+  return result;
 }
 
 }  // namespace mpdgram

@@ -23,6 +23,7 @@ std::span<char*> split_program_arguments(std::span<char*>& arguments);
 void add_bench_command(CLI::App& app, int& exit_status);
 void add_keygen_command(CLI::App& app, int& exit_status);
 void add_sign_command(CLI::App& app, int& exit_status);
+void add_grant_command(CLI::App& app, int& exit_status);
 void add_gateway_command(CLI::App& app, int& exit_status);
 void add_robot_command(CLI::App& app, int& exit_status);
 void add_operator_command(CLI::App& app, int& exit_status);

@@ -56,6 +56,7 @@ int run_command(std::span<char*> arguments) {
   int exit_status = kExitSuccess;
   add_keygen_command(app, exit_status);
   add_sign_command(app, exit_status);
+  add_grant_command(app, exit_status);
   add_gateway_command(app, exit_status);
   add_robot_command(app, exit_status);
   add_operator_command(app, exit_status);

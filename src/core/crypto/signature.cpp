@@ -1,6 +1,7 @@
 #include "core/crypto/signature.h"
 
 #include <openssl/evp.h>
+#include <openssl/pem.h>
 
 #include "core/crypto/openssl_support.h"
 
@@ -8,6 +9,7 @@ namespace mpdgram::crypto {
 namespace {
 
 using OwnedKey = OwnedPointer<EVP_PKEY, EVP_PKEY_free>;
+using OwnedBuffer = OwnedPointer<BIO, BIO_free>;
 using SignatureContext = OwnedPointer<EVP_MD_CTX, EVP_MD_CTX_free>;
 
 OwnedKey import_signing_key(const SigningKey& key) {
@@ -55,6 +57,31 @@ bool is_valid_signature(const PublicKey& key, ByteView message, const Signature&
                        to_input_pointer(message), message.size()) == 1;
   ERR_clear_error();
   return is_valid;
+}
+
+std::string encode_pem(const SigningKey& key) {
+  const OwnedBuffer buffer{BIO_new(BIO_s_secmem())};
+  require_success(buffer && PEM_write_bio_PrivateKey(buffer.get(), import_signing_key(key).get(),
+                                                     nullptr, nullptr, 0, nullptr, nullptr) == 1,
+                  "encode an Ed25519 private key");
+  std::string text(BIO_ctrl_pending(buffer.get()), '\0');
+  BIO_read(buffer.get(), text.data(), static_cast<int>(text.size()));
+  return text;
+}
+
+std::optional<SigningKey> decode_pem(std::string_view text) {
+  const OwnedBuffer buffer{BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))};
+  const auto refuse_passphrase = [](char*, int, int, void*) { return -1; };
+  const OwnedKey decoded{
+      buffer ? PEM_read_bio_PrivateKey(buffer.get(), nullptr, refuse_passphrase, nullptr)
+             : nullptr};
+  SigningKey key;
+  std::size_t size = kKeySize;
+  const bool is_valid =
+      decoded && EVP_PKEY_get_id(decoded.get()) == EVP_PKEY_ED25519 &&
+      EVP_PKEY_get_raw_private_key(decoded.get(), to_output_pointer(key.seed.bytes), &size) == 1;
+  ERR_clear_error();
+  return is_valid ? std::optional{key} : std::nullopt;
 }
 
 }  // namespace mpdgram::crypto

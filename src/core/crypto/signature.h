@@ -1,6 +1,10 @@
 #pragma once
 
-// Ed25519 (RFC 8032), for the authority keys that sign gateway lists.
+// Ed25519 (RFC 8032), for the keys that sign gateway lists, grants and delegations.
+
+#include <optional>
+#include <string>
+#include <string_view>
 
 #include "core/crypto/secret.h"
 #include "mpdgram/keys.h"
@@ -19,5 +23,9 @@ struct SigningKey {
 [[nodiscard]] Signature sign_message(const SigningKey& key, ByteView message);
 [[nodiscard]] bool is_valid_signature(const PublicKey& key, ByteView message,
                                       const Signature& signature);
+
+/// These use unencrypted PKCS #8 (RFC 8410).
+[[nodiscard]] std::string encode_pem(const SigningKey& key);
+[[nodiscard]] std::optional<SigningKey> decode_pem(std::string_view text);
 
 }  // namespace mpdgram::crypto

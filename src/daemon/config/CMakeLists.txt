@@ -1,1 +1,1 @@
-mpdgram_add_module(daemon_config DEPENDS mpdgram_daemon_common mpdgram_settings)
+mpdgram_add_module(daemon_config DEPENDS mpdgram_daemon_common mpdgram_grant mpdgram_settings)

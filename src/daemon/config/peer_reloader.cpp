@@ -1,10 +1,7 @@
 #include "daemon/config/peer_reloader.h"
 
 #include <set>
-#include <span>
 #include <utility>
-
-#include <fmt/ranges.h>
 
 #include "base/error.h"
 #include "daemon/common/logging.h"
@@ -13,24 +10,12 @@
 namespace mpdgram::daemon {
 namespace {
 
-/// Bounds the size of a log message and of the status.
-constexpr std::size_t kMaxReportedErrorCount = 5;
-
 void remove_new_keys(std::vector<Peer>& peers, const std::vector<Peer>& previous_peers) {
   std::set<PublicKey> previous_keys;
   for (const Peer& peer : previous_peers) {
     previous_keys.insert(peer.public_key);
   }
   std::erase_if(peers, [&](const Peer& peer) { return !previous_keys.contains(peer.public_key); });
-}
-
-std::string summarize_errors(std::span<const std::string> errors) {
-  const std::size_t count = std::min(errors.size(), kMaxReportedErrorCount);
-  std::string text = fmt::format("{}", fmt::join(errors.first(count), "; "));
-  if (errors.size() > count) {
-    text += fmt::format("; and {} more invalid lines", errors.size() - count);
-  }
-  return text;
 }
 
 }  // namespace
@@ -61,7 +46,7 @@ std::optional<std::vector<Peer>> PeerReloader::poll_peers(bool is_requested) {
     update.errors.insert(update.errors.begin(), "no key is added: " + valid.error().message);
     loaded_change_count_.reset();
   }
-  const std::string previous_error = std::exchange(error_, summarize_errors(update.errors));
+  const std::string previous_error = std::exchange(error_, update.summarize_errors());
   if (!error_.empty() && (is_requested || error_ != previous_error)) {
     log_message(LogLevel::error, "reload failed: {}", error_);
   }

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include <absl/container/flat_hash_map.h>
+#include <fmt/ranges.h>
 
 #include "base/error.h"
 #include "base/text_lines.h"
@@ -16,6 +18,7 @@ namespace {
 constexpr std::size_t kMinKeyFragmentSize = 20;
 /// A file that ends with other text may remove a quarter of its peers, from 1 up to this many.
 constexpr std::size_t kMaxDoubtfulRemovalCount = 8;
+constexpr std::size_t kMaxReportedErrorCount = 5;
 
 using ScopedName = std::pair<PeerFileKind, std::string_view>;
 using KeyBytes = decltype(PublicKey::bytes);
@@ -199,6 +202,15 @@ class PeerUpdater {
 };
 
 }  // namespace
+
+std::string PeerUpdate::summarize_errors() const {
+  const std::size_t count = std::min(errors.size(), kMaxReportedErrorCount);
+  std::string text = fmt::format("{}", fmt::join(std::span{errors}.first(count), "; "));
+  if (errors.size() > count) {
+    text += fmt::format("; and {} more invalid lines", errors.size() - count);
+  }
+  return text;
+}
 
 PeerUpdate update_peers(const std::vector<Peer>& previous_peers, const PeerFile& robots,
                         const PeerFile& operators) {

@@ -13,6 +13,9 @@ namespace mpdgram::daemon {
 struct PeerUpdate {
   std::vector<Peer> peers;  ///< In the order of the files.
   std::vector<std::string> errors;
+
+  /// Returns the first errors and the number of the others, for a log message and the status.
+  [[nodiscard]] std::string summarize_errors() const;
 };
 
 /// Returns the peers of the valid lines, and those of `previous_peers` whose name or key is on an

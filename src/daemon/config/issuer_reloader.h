@@ -1,0 +1,38 @@
+#pragma once
+
+#include "daemon/config/peer_file_watcher.h"
+#include "grant/credential.h"
+
+namespace mpdgram::daemon {
+
+/// Whose grants a gateway or a console accepts.
+struct IssuerSettings {
+  std::filesystem::path path;  ///< Has the format of a robots file. Empty: there are no issuers.
+  std::string audience;
+  std::vector<Peer> issuers;  ///< The content of `path` at the start.
+};
+
+/// Reads `settings.path`, in which any invalid line is an error. An empty audience becomes
+/// `fleet_name`, or else the default.
+[[nodiscard]] Result<void> load_issuers(IssuerSettings& settings, std::string_view fleet_name);
+
+/// Reloads an issuers file by the rules of a robots file, so that an error blocks no removal.
+class IssuerReloader {
+ public:
+  explicit IssuerReloader(IssuerSettings settings);
+
+  /// Returns a verifier for the issuers in use, on the system's wall clock.
+  [[nodiscard]] std::shared_ptr<const grant::Verifier> make_verifier() const;
+  /// Returns true if the issuers in use have changed.
+  [[nodiscard]] bool poll_file(bool is_requested);
+  /// Returns what the latest reload could not apply, or an empty string.
+  [[nodiscard]] std::string get_error() const;
+
+ private:
+  IssuerSettings settings_;
+  PeerFileWatcher watcher_;
+  std::uint64_t loaded_change_count_ = 0;
+  std::string error_;
+};
+
+}  // namespace mpdgram::daemon
