@@ -6,6 +6,7 @@
 
 #include "bindings/gstreamer/frame_parser.h"
 #include "bindings/gstreamer/h264_stream.h"
+#include "bindings/gstreamer/owned_pointer.h"
 #include "bindings/gstreamer/slice_concealment.h"
 #include "gstreamer/gstreamer_test.h"
 #include "gstreamer/h264_clip.h"
