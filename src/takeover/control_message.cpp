@@ -10,6 +10,11 @@ EncodedMessage encode_control_message(const ControlMessage& message) {
   return wire::encode_fields(message);
 }
 
+void append_control_message(const ControlMessage& message, BatchBuffer& batch) {
+  wire::ByteWriter writer{batch.append_payload(wire::get_fields_size(message))};
+  wire::encode_fields(message, writer);
+}
+
 Result<ControlMessage, Unsupported> decode_control_message(Payload bytes) {
   Result<ControlMessage, Unsupported> message;
   if (const auto error = wire::decode_fields(bytes, *message)) {
@@ -27,11 +32,12 @@ StreamId get_stream_id(std::string_view robot_name, InstanceId instance) {
   return StreamId{(hash ^ static_cast<std::uint64_t>(instance)) % (std::uint64_t{1} << 56U)};
 }
 
-EncodedMessage prepend_stream_header(const StreamHeader& header, Payload payload) {
-  const EncodedMessage fields = wire::encode_fields(header);
-  EncodedMessage bytes(1 + fields.size() + payload.size(), static_cast<std::byte>(fields.size()));
-  std::ranges::copy(payload, std::ranges::copy(fields, bytes.begin() + 1).out);
-  return bytes;
+void append_stream_datagram(const StreamHeader& header, Payload payload, BatchBuffer& batch) {
+  const std::size_t header_size = wire::get_fields_size(header);
+  wire::ByteWriter writer{batch.append_payload(1 + header_size + payload.size())};
+  writer.write_integer<1>(header_size);
+  wire::encode_fields(header, writer);
+  writer.write_bytes(payload);
 }
 
 std::optional<StreamHeader> decode_stream_header(Payload relay_header) {

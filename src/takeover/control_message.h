@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/batch_buffer.h"
 #include "base/peer_name.h"
 #include "base/software_version.h"
 #include "core/wire/base_schemas.h"
@@ -385,6 +386,7 @@ using ControlMessage =
 using EncodedMessage = std::vector<std::byte>;
 
 [[nodiscard]] EncodedMessage encode_control_message(const ControlMessage& message);
+void append_control_message(const ControlMessage& message, BatchBuffer& batch);
 /// The result refers to `bytes`. For a message that cannot be decoded, returns the answer to send.
 [[nodiscard]] Result<ControlMessage, Unsupported> decode_control_message(Payload bytes);
 
@@ -396,8 +398,8 @@ template <typename Message>
   return match != nullptr ? std::optional{*match} : std::nullopt;
 }
 
-/// Returns `header` as a relay header, followed by `payload`. See SendOptions::has_relay_header.
-[[nodiscard]] EncodedMessage prepend_stream_header(const StreamHeader& header, Payload payload);
+/// Appends `payload` with `header` as its relay header. See SendOptions::has_relay_header.
+void append_stream_datagram(const StreamHeader& header, Payload payload, BatchBuffer& batch);
 [[nodiscard]] std::optional<StreamHeader> decode_stream_header(Payload relay_header);
 
 /// Returns the cause and the remedy of an `answer` from the peer `peer_name`.

@@ -18,6 +18,22 @@ using LogLevel = log::Severity;
 /// How often a host calls handle_tick.
 inline constexpr Duration kTickInterval = std::chrono::milliseconds{100};
 
+/// A Delivery that owns its payload, and has no relay header.
+class HeldDelivery : public Delivery {
+ public:
+  HeldDelivery() = default;
+  explicit HeldDelivery(Delivery delivery)
+      : Delivery(std::move(delivery)), bytes_(payload.begin(), payload.end()) {
+    payload = bytes_;
+    relay_header = {};
+  }
+  HeldDelivery(HeldDelivery&&) = default;
+  HeldDelivery& operator=(HeldDelivery&&) = default;
+
+ private:
+  std::vector<std::byte> bytes_;
+};
+
 /// The drops of takeover logic that a daemon counts per channel set.
 enum class HostDropReason : std::uint8_t { not_lease_holder, relay_overflow, relay_refused };
 

@@ -68,7 +68,7 @@ class FakeGateway : public api::InternalGateway {
     return robot == backlogged_robot;
   }
   void set_application_channels(PeerId /*robot*/, const ChannelSet& /*channels*/) override {}
-  [[nodiscard]] std::size_t get_worker_index(PeerId /*robot*/) const override { return 0; }
+  [[nodiscard]] std::size_t get_worker_index(PeerId /*robot*/) const override { return 1; }
   void announce_operator(PeerId /*robot*/, OperatorPresence /*presence*/,
                          Duration /*rtt*/) override {}
   void set_downlink_source(PeerId /*robot*/, DownlinkSource source) override {

@@ -4,6 +4,7 @@
 
 #include "base/channel_set.h"
 #include "daemon/support.h"
+#include "takeover/control_message.h"
 #include "takeover/host.h"
 
 namespace mpdgram::takeover {
@@ -16,6 +17,13 @@ using daemon::to_text;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+
+/// Returns the datagram that a robot sends for `payload`.
+inline EncodedMessage prepend_stream_header(const StreamHeader& header, Payload payload) {
+  BatchBuffer batch;
+  append_stream_datagram(header, payload, batch);
+  return {batch.get_payloads()[0].begin(), batch.get_payloads()[0].end()};
+}
 
 class FakeHost final : public Host {
  public:

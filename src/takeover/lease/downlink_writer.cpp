@@ -8,33 +8,27 @@ void DownlinkWriter::write_gateway_datagram(TimePoint now, const Delivery& deliv
                                             std::string_view gateway_name) {
   if (delivery.epoch < epoch_ ||
       (held_.empty() && (gateway_epoch_ == epoch_ || !robot_.awaits_old_applications()))) {
-    write_in_order(delivery, gateway_name);
+    write_in_order(delivery, gateway_name, false);
     return;
   }
-  HeldDatagram held{
-      delivery, {delivery.payload.begin(), delivery.payload.end()}, std::string{gateway_name}};
-  held.delivery.payload = {};
-  held_.push_back({.value = std::move(held), .deadline = delivery.deadline - kReadMargin});
+  held_.push_back({.value = {HeldDelivery{delivery}, std::string{gateway_name}},
+                   .deadline = delivery.deadline - kReadMargin});
   handle_timeout(now);
 }
 
 void DownlinkWriter::handle_timeout(TimePoint now) {
   if (held_.empty() || (held_.get_earliest_deadline() > now && robot_.awaits_old_applications() &&
-                        held_[0].value.delivery.epoch == epoch_)) {
+                        held_[0].value.first.epoch == epoch_)) {
     return;
   }
   while (auto held = held_.pop_due(kNever)) {
-    held->delivery.payload = held->payload;
-    if (now <= held->delivery.deadline) {
-      write_in_order(held->delivery, held->gateway_name);
-    } else {
-      write_gap(held->delivery.epoch, {held->delivery.sequence, 1}, held->gateway_name);
-    }
+    write_in_order(held->first, held->second, now > held->first.deadline);
   }
 }
 
-void DownlinkWriter::write_in_order(const Delivery& delivery, std::string_view gateway_name) {
-  if (delivery.epoch < gateway_epoch_) {
+void DownlinkWriter::write_in_order(const Delivery& delivery, std::string_view gateway_name,
+                                    bool is_late) {
+  if (is_late || delivery.epoch < gateway_epoch_) {
     write_gap(delivery.epoch, {delivery.sequence, 1}, gateway_name);
   } else {
     gateway_epoch_ = delivery.epoch;

@@ -45,13 +45,8 @@ class DownlinkWriter {
     PeerId peer{};
     SequenceNumber next_sequence = 0;
   };
-  struct HeldDatagram {
-    Delivery delivery;  ///< Without its payload.
-    std::vector<std::byte> payload;
-    std::string gateway_name;
-  };
 
-  void write_in_order(const Delivery& delivery, std::string_view gateway_name);
+  void write_in_order(const Delivery& delivery, std::string_view gateway_name, bool is_late);
   /// A held datagram may be due inside the other source's batch, whose rest then becomes a gap.
   void write_delivery(Delivery delivery, std::string_view sender_name, Source source);
   /// Returns the first of `count` unused numbers from `position`, or nothing if they would be of a
@@ -66,7 +61,7 @@ class DownlinkWriter {
   Epoch written_epoch_ = 0;                  ///< Of the latest allocation.
   Position renumbered_end_;
   Epoch gateway_epoch_ = 0;  ///< Of the latest datagram of a gateway's application.
-  DeadlineQueue<HeldDatagram> held_;
+  DeadlineQueue<std::pair<HeldDelivery, std::string>> held_;  ///< With the gateway's name.
   /// By Priority and Source.
   std::array<std::array<BatchState, 2>, kPriorityCount> batch_states_{};
 };

@@ -48,6 +48,7 @@ class Lease {
 
   /// The name in the result is valid until the next call of handle_request.
   [[nodiscard]] LeaseStatus get_status(TimePoint now) const;
+  [[nodiscard]] bool is_renewable() const { return grant_.session.has_value(); }
   [[nodiscard]] bool is_held(TimePoint now) const { return now < grant_.expiry; }
   [[nodiscard]] bool is_held_by_supervisor(TimePoint now) const {
     return is_held(now) && grant_.is_supervisor;

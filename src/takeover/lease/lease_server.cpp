@@ -163,7 +163,7 @@ void LeaseServer::handle_reset(TimePoint now, Epoch epoch, const Reset& reset) {
 void LeaseServer::handle_tick(TimePoint now) {
   detect_pause(now);
   apply_lease_change(now);
-  moves_.update_state(now, lease_.is_held(now), stored_grant_.has_value());
+  moves_.update_state(now);
   if (now >= observation_expiry_) {
     observation_expiry_ = now + kObservationTimeout;
     observed_channels_ = std::exchange(next_observed_channels_, {});
@@ -201,7 +201,8 @@ SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
     repeat_status(robot_.get_time());
   }
   const bool is_relayed =
-      operator_channels_[options.channel] || observed_channels_[options.channel];
+      (operator_channels_[options.channel] || observed_channels_[options.channel]) &&
+      !is_too_large(batch);
   SendResult result =
       is_relayed ? send_stream_batch(batch, options) : robot_.send_batch(batch, options);
   if (result) {
@@ -220,19 +221,14 @@ SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
 }
 
 SendResult LeaseServer::send_stream_batch(Batch batch, SendOptions options) {
-  // The endpoint's limit includes more room than the header takes.
-  if (std::ranges::any_of(batch,
-                          [](Payload payload) { return payload.size() > kMaxMessageSize; })) {
-    return robot_.send_batch(batch, options);
-  }
   options.subchannel %= kSubchannelCount;
   options.has_relay_header = true;
-  std::vector<EncodedMessage> datagrams;
+  stream_batch_.clear();
   for (const StreamHeader& header :
        uplink_.make_headers(robot_.get_time(), get_route(), options, batch.size())) {
-    datagrams.push_back(prepend_stream_header(header, batch[datagrams.size()]));
+    append_stream_datagram(header, batch[stream_batch_.get_payloads().size()], stream_batch_);
   }
-  return robot_.send_batch(std::vector<Payload>{datagrams.begin(), datagrams.end()}, options);
+  return robot_.send_batch(stream_batch_.get_payloads(), options);
 }
 
 SendRate LeaseServer::get_send_rate() const {
@@ -263,7 +259,6 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
     health_.update_health(now, request.health);
     operator_rate_ = request.operator_rate;
     operator_channels_ = make_channel_set(request.read_channels);
-    moves_.handle_holder_request(now, request);
     robot_.set_relay_delay(request.operator_rtt);
     drops_.count_drops(Direction::commands, MissCause::not_consumed,
                        unconsumed_commands_.take_count());
@@ -271,12 +266,7 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
   } else if (request.health.has_duplicate) {
     health_.record_duplicate(now);
   }
-  if (request.is_supervisor && lease_.is_held_by(now, request)) {
-    moves_.set_preemption_pending(now, request.action == LeaseAction::acquire);
-  } else if (request.is_supervisor && !lease_.is_held_by_supervisor(now)) {
-    moves_.set_preemption_pending(now, request.action != LeaseAction::release);
-  }
-  moves_.update_state(now, lease_.is_held(now), stored_grant_.has_value());
+  moves_.handle_request(now, request);
 }
 
 void LeaseServer::drop_command(const Delivery& delivery) {

@@ -95,7 +95,8 @@ class LeaseServer {
   /// The previous process has had the first commands of `commands_`, and this one none yet.
   bool is_stream_inherited_ = false;
   StreamSender uplink_;
-  MoveCoordinator moves_{robot_};
+  BatchBuffer stream_batch_;
+  MoveCoordinator moves_{robot_, lease_};
   LinkReporter links_;
   CommandRecorder recorder_{robot_, config_.identity.instance};
   HealthReporter health_{host_, "robot"};

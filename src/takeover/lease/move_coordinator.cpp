@@ -13,25 +13,31 @@ constexpr Duration kOperatorSearchTimeout = std::chrono::seconds{10};
 
 }  // namespace
 
-void MoveCoordinator::handle_holder_request(TimePoint now, const LeaseRequest& request) {
-  contact_time_ = request.state.is_searching ? contact_time_ : now;
+void MoveCoordinator::handle_request(TimePoint now, const LeaseRequest& request) {
+  const bool is_holder = lease_.is_held_by(now, request);
+  contact_time_ = is_holder && !request.state.is_searching ? now : contact_time_;
+  if (request.is_supervisor && (is_holder || !lease_.is_held_by_supervisor(now))) {
+    const bool is_pending =
+        is_holder ? request.action == LeaseAction::acquire : request.action != LeaseAction::release;
+    preemption_end_time_ = is_pending ? now + kPreemptionTimeout : TimePoint::min();
+  }
+  update_state(now);
 }
 
-void MoveCoordinator::set_preemption_pending(TimePoint now, bool is_pending) {
-  preemption_end_time_ = is_pending ? now + kPreemptionTimeout : TimePoint::min();
-}
-
-void MoveCoordinator::update_state(TimePoint now, bool is_held, bool has_grant) {
-  held_time_ = is_held ? now : held_time_;
+void MoveCoordinator::update_state(TimePoint now) {
+  held_time_ = lease_.is_held(now) ? now : held_time_;
   OperatorContact contact = OperatorContact::none;
-  if (has_grant && now < held_time_ + kOperatorSearchTimeout) {
+  if (lease_.is_renewable() && now < held_time_ + kOperatorSearchTimeout) {
     contact = now < contact_time_ + kContactTimeout ? OperatorContact::established
                                                     : OperatorContact::lost;
   }
   if (std::exchange(contact_, contact) != contact) {
     robot_.set_operator_contact(contact);
   }
-  update_permission(now);
+  const bool is_permitted = now >= std::max(preemption_end_time_, long_batch_end_time_);
+  if (std::exchange(is_move_permitted_, is_permitted) != is_permitted) {
+    robot_.set_move_permitted(is_permitted);
+  }
 }
 
 void MoveCoordinator::record_batch(TimePoint now, Batch batch, const SendOptions& options,
@@ -47,14 +53,7 @@ void MoveCoordinator::record_batch(TimePoint now, Batch batch, const SendOptions
     long_batch_end_time_ = std::max(
         long_batch_end_time_, now + std::min(from_seconds(bit_count / rate), options.lifetime));
   }
-  update_permission(now);
-}
-
-void MoveCoordinator::update_permission(TimePoint now) {
-  const bool is_permitted = now >= std::max(preemption_end_time_, long_batch_end_time_);
-  if (std::exchange(is_move_permitted_, is_permitted) != is_permitted) {
-    robot_.set_move_permitted(is_permitted);
-  }
+  update_state(now);
 }
 
 }  // namespace mpdgram::takeover

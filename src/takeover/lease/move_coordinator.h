@@ -1,6 +1,7 @@
 #pragma once
 
 #include "api/internal_endpoint.h"
+#include "takeover/lease/lease.h"
 #include "takeover/stream/stream_sender.h"
 
 namespace mpdgram::takeover {
@@ -9,25 +10,23 @@ namespace mpdgram::takeover {
 /// must know of the lease's holder.
 class MoveCoordinator {
  public:
-  /// `robot` must outlive this object.
-  explicit MoveCoordinator(api::InternalRobot& robot) : robot_(robot) {}
+  /// Both arguments must outlive this object.
+  MoveCoordinator(api::InternalRobot& robot, const Lease& lease) : robot_(robot), lease_(lease) {}
 
-  void handle_holder_request(TimePoint now, const LeaseRequest& request);
   /// A gateway keeps its downlink open only for the holder's commands, and a supervisor's begin
   /// before its grant. So a move waits from a supervisor's first query until its first renewal.
-  void set_preemption_pending(TimePoint now, bool is_pending);
+  void handle_request(TimePoint now, const LeaseRequest& request);
   /// The holder's requests may have been missing because of the robot's own links or process.
   void handle_reconnect(TimePoint now) { contact_time_ = now; }
   /// Takes each accepted batch for the holder. A datagram with a shorter lifetime could not wait at
   /// the operator for a long batch of its channel, so a move waits while that crosses its leg.
   void record_batch(TimePoint now, Batch batch, const SendOptions& options, SendRate operator_rate);
-  /// Call it on every tick, and after every request. `has_grant` is false after a release.
-  void update_state(TimePoint now, bool is_held, bool has_grant);
+  /// Call it on every tick.
+  void update_state(TimePoint now);
 
  private:
-  void update_permission(TimePoint now);
-
   api::InternalRobot& robot_;
+  const Lease& lease_;
   std::map<ChannelId, Duration> min_lifetimes_;
   TimePoint long_batch_end_time_ = TimePoint::min();
   bool is_move_permitted_ = true;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "base/command_range.h"
 #include "takeover/operator/link.h"
@@ -43,6 +42,8 @@ class CommandTracker {
 
  private:
   struct SentCommand {
+    const Link* link = nullptr;  ///< Null once it is abandoned.
+    SendId send_id = 0;
     SequenceNumber sequence = 0;
     SendToken token = 0;
     TimePoint deadline;
@@ -52,7 +53,10 @@ class CommandTracker {
   /// Passes `range` on for each run of its commands. Returns their number.
   template <typename Range>
   std::uint64_t write_ranges(const Link& link, const Range& range);
-  [[nodiscard]] SequenceNumber find_first_pending() const;
+  [[nodiscard]] SequenceNumber find_first_pending() const {
+    const auto pending = std::ranges::find(commands_, false, &SentCommand::has_outcome);
+    return pending != commands_.end() ? pending->sequence : get_next_sequence();
+  }
 
   Host& host_;
   SessionId session_;
@@ -60,10 +64,7 @@ class CommandTracker {
   std::uint64_t command_count_ = 0;
   StreamSender stream_;
   TimePoint latest_deadline_ = TimePoint::min();
-  /// The values of `latest_deadline_` and `command_count_` after each unexpired batch.
-  std::deque<std::pair<TimePoint, std::uint64_t>> deadlines_;
-  std::uint64_t expired_count_ = 0;
-  std::map<LinkId, std::map<SendId, SentCommand>> links_;
+  std::deque<SentCommand> commands_;  ///< The links share one series of SendId values.
   std::optional<PendingCommands> recorded_commands_;
 };
 

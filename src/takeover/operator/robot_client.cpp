@@ -514,9 +514,7 @@ SendResult RobotClient::send_commands(Batch batch, const SendOptions& options) {
   }
   update_route();
   SendResult result;
-  // The endpoint's limit includes more room than the header of a Command takes.
-  if (std::ranges::any_of(batch,
-                          [](Payload payload) { return payload.size() > kMaxMessageSize; })) {
+  if (is_too_large(batch)) {
     result = context_.refuse_commands(batch, RefusalReason::too_large);
   } else {
     const Link& link = route_.select_link(batch, options);

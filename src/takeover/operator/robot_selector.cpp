@@ -20,7 +20,9 @@ bool RobotSelector::record_status(TimePoint now, TimePoint send_time, const Leas
                                   bool is_bound, bool is_own_session) {
   const InstanceId id = status.identity.instance;
   if (!instances_.contains(id) && instances_.size() == kMaxInstanceCount) {
-    remove_oldest_instance();
+    instances_.erase(std::ranges::min_element(instances_, {}, [this](const auto& entry) {
+      return entry.first == selected_ ? kNever : entry.second.last_send_time;
+    }));
   }
   Instance& sender =
       instances_.try_emplace(id, Instance{status.identity.installation, now}).first->second;
@@ -71,12 +73,6 @@ bool RobotSelector::is_replaced() const {
                   entry.second.last_send_time >
                       instances_.at(*selected_).last_send_time + kReplacementSilence;
          });
-}
-
-void RobotSelector::remove_oldest_instance() {
-  instances_.erase(std::ranges::min_element(instances_, {}, [this](const auto& entry) {
-    return entry.first == selected_ ? kNever : entry.second.last_send_time;
-  }));
 }
 
 }  // namespace mpdgram::takeover

@@ -36,7 +36,6 @@ class RobotSelector {
 
   [[nodiscard]] bool may_select(const Instance& candidate, bool is_bound,
                                 bool is_own_session) const;
-  void remove_oldest_instance();
 
   std::map<InstanceId, Instance> instances_;
   std::optional<InstanceId> selected_;

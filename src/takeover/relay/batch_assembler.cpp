@@ -16,7 +16,7 @@ bool continues_batch(const Delivery& first, const Delivery& next) {
 }  // namespace
 
 void BatchAssembler::add_datagram(const Delivery& delivery, SubstreamId substream,
-                                  EncodedMessage message) {
+                                  const ControlMessage& message) {
   IncompleteBatch& own = batches_[static_cast<std::size_t>(delivery.priority)];
   for (IncompleteBatch& batch : batches_) {
     if (&batch != &own && batch.substream == substream) {
@@ -29,8 +29,8 @@ void BatchAssembler::add_datagram(const Delivery& delivery, SubstreamId substrea
   }
   own.substream = substream;
   own.deliveries.emplace_back(delivery).payload = {};
-  own.messages.push_back(std::move(message));
-  if (delivery.ends_batch || own.messages.size() == kMaxBatchSize) {
+  append_control_message(message, *own.batch.bytes);
+  if (delivery.ends_batch || own.deliveries.size() == kMaxBatchSize) {
     flush_batch(own);
   }
 }
@@ -57,16 +57,18 @@ void BatchAssembler::flush_overdue_batches(TimePoint now) {
 }
 
 void BatchAssembler::flush_batch(IncompleteBatch& incomplete) {
-  auto [substream, deliveries, messages] = std::exchange(incomplete, {});
+  auto& [substream, deliveries, batch] = incomplete;
   if (deliveries.empty()) {
     return;
   }
   const Delivery& earliest = *std::ranges::min_element(deliveries, {}, &Delivery::deadline);
-  RelayBatch batch{std::move(messages),
-                   earliest.get_relay_options(kControlChannel, earliest.priority)};
+  batch.options = earliest.get_relay_options(kControlChannel, earliest.priority);
   batch.options.subchannel = substream;
   batch.is_continuation = !deliveries.front().starts_batch;
-  forward_batch_(std::move(batch), deliveries);
+  // The next batch probably has the same size.
+  RelayBatch next{std::make_shared<BatchBuffer>(batch.size(), batch.bytes->count_bytes())};
+  forward_batch_(std::exchange(batch, std::move(next)), deliveries);
+  deliveries.clear();
 }
 
 }  // namespace mpdgram::takeover

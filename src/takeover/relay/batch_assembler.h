@@ -18,8 +18,7 @@ class BatchAssembler {
   explicit BatchAssembler(BatchSink forward_batch) : forward_batch_(std::move(forward_batch)) {}
 
   /// `message` is what the next leg sends for `delivery`.
-  void add_datagram(const Delivery& delivery, SubstreamId substream, EncodedMessage message);
-  void flush_batch(Priority priority) { flush_batch(batches_[static_cast<std::size_t>(priority)]); }
+  void add_datagram(const Delivery& delivery, SubstreamId substream, const ControlMessage& message);
   /// Forwards the batches that have probably lost their ends, judging by `event`.
   void handle_event(const Event& event);
   /// Forwards the incomplete batches that have spent half of their lifetime, because their ends may
@@ -30,7 +29,7 @@ class BatchAssembler {
   struct IncompleteBatch {
     SubstreamId substream = 0;
     std::vector<Delivery> deliveries;
-    std::vector<EncodedMessage> messages;
+    RelayBatch batch;
   };
 
   void flush_batch(IncompleteBatch& incomplete);

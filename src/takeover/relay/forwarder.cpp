@@ -7,13 +7,8 @@ namespace {
 constexpr Duration kReceiptTimeout = std::chrono::milliseconds{2500};
 /// After kReceiptTimeout, the second leg reports an outcome within this time.
 constexpr Duration kExpiredReceiptRetention = std::chrono::seconds{5};
-
 /// A token is kFirstTakeoverToken, the worker's index and the number of the receipt.
 constexpr unsigned kReceiptNumberBitCount = 54;
-
-std::size_t get_source_worker(SendToken token) {
-  return (token - kFirstTakeoverToken) >> kReceiptNumberBitCount;
-}
 
 }  // namespace
 
@@ -21,72 +16,70 @@ Forwarder::Forwarder(api::InternalGateway& gateway, WorkerBus& bus, Host& host)
     : gateway_(gateway),
       bus_(bus),
       host_(host),
-      next_token_(kFirstTakeoverToken | SendToken{bus.get_worker_index()}
-                                            << kReceiptNumberBitCount) {}
+      first_token_(kFirstTakeoverToken + (bus.get_worker_index() << kReceiptNumberBitCount)) {}
 
 SendToken Forwarder::hold_receipts(std::span<const Delivery> deliveries) {
-  const SendToken first_token = next_token_;
   const TimePoint expiry = gateway_.get_time() + kReceiptTimeout;
   for (const Delivery& delivery : deliveries) {
-    held_receipts_.emplace_hint(held_receipts_.end(), next_token_++,
-                                HeldReceipt{delivery.receipt.make_relay_copy(), expiry,
-                                            delivery.peer, delivery.epoch, delivery.sequence});
+    receipts_.push_back({delivery.receipt.make_relay_copy(), expiry,
+                         expiry + kExpiredReceiptRetention, delivery.epoch, delivery.sequence,
+                         delivery.peer});
   }
-  return first_token;
+  return first_token_ + (receipts_.size() - deliveries.size());
 }
 
 void Forwarder::handle_settlement(const Settlement& settlement) {
-  if (settlement.outcome == Outcome::refused) {
-    handle_loss({settlement.first_token, settlement.count});
+  const std::size_t begin = std::max(settlement.first_token, first_token_) - first_token_;
+  const std::size_t end = std::min<std::size_t>(
+      std::max(settlement.first_token + settlement.count, first_token_) - first_token_,
+      receipts_.size());
+  for (std::size_t index = begin, count = 0; index < end; index += count) {
+    const HeldReceipt& first = receipts_[index];
+    const auto extends_range = [&](const HeldReceipt& held) {
+      return held.source == first.source && held.epoch == first.epoch &&
+             held.sequence == first.sequence + count &&
+             (settlement.is_loss() || held.get_local_outcome() == first.get_local_outcome());
+    };
+    for (count = 1; index + count < end && extends_range(receipts_[index + count]);) {
+      ++count;
+    }
+    Settlement range = settlement;
+    range.count = count;
+    range.position.first_sequence += first_token_ + index - settlement.first_token;
+    report_range(first, range);
   }
-  record_relayed_ranges(expired_receipts_, settlement);
-  const bool is_unconfirmed = settlement.outcome == Outcome::unknown && !settlement.is_forwarded;
-  if (is_unconfirmed) {
-    record_relayed_ranges(held_receipts_, settlement);
-  }
-  const auto [first, last] = find_receipts(settlement.first_token, settlement.count);
-  for (auto entry = first; entry != last; ++entry) {
-    const api::Receipt receipt = std::exchange(entry->second.receipt, {});
+  for (std::size_t index = begin; index < end && settlement.outcome; ++index) {
+    HeldReceipt& held = receipts_[index];
+    const api::Receipt receipt = std::exchange(held.receipt, {});
+    // A loss hint may follow an unconfirmed outcome.
+    held.removal_time = settlement.is_unconfirmed() ? held.expiry : TimePoint::min();
     if (settlement.outcome == Outcome::delivered) {
       receipt.confirm();
     } else if (settlement.is_forwarded) {
       receipt.mark_forwarded();
-    } else if (is_unconfirmed) {
+    } else if (settlement.is_unconfirmed()) {
       // It has arrived on this leg. The second leg counts the unknown outcome.
       receipt.mark_unknown(Disposition::relayed);
     }
   }
-  if (!is_unconfirmed) {  // Otherwise a LossNotice may follow.
-    held_receipts_.erase(first, last);
-  }
 }
 
-void Forwarder::record_relayed_ranges(const std::map<SendToken, HeldReceipt>& receipts,
-                                      const Settlement& settlement) {
-  if (!settlement.position) {
-    return;
-  }
-  const auto last = receipts.lower_bound(settlement.first_token + settlement.count);
-  for (auto entry = receipts.lower_bound(settlement.first_token); entry != last;) {
-    const auto& [first_token, first] = *entry;
-    const LocalOutcome local_outcome = first.get_local_outcome();
-    std::uint64_t count = 0;
-    while (entry != last && entry->first == first_token + count &&
-           entry->second.source == first.source && entry->second.epoch == first.epoch &&
-           entry->second.sequence == first.sequence + count &&
-           entry->second.get_local_outcome() == local_outcome) {
-      ++count;
-      ++entry;
+void Forwarder::report_range(const HeldReceipt& first, const Settlement& settlement) {
+  const auto count = static_cast<std::uint32_t>(settlement.count);
+  if (settlement.is_loss()) {
+    send_message(first.source, RelayedLoss{first.epoch, first.sequence, count}, kNoticeSendOptions);
+    if (settlement.outcome && !is_robot(first.source)) {
+      drops_[first.source].count_drops(Direction::commands, settlement.cause, count);
     }
-    if (local_outcome != LocalOutcome::settled) {
-      RelayedRange range{{get_key_prefix(gateway_.get_peer(first.source)->public_key), first.epoch,
-                          first.sequence},
-                         *settlement.position,
-                         local_outcome == LocalOutcome::not_delivered,
-                         count};
-      range.target.first_sequence += first_token - settlement.first_token;
-      gateway_.record_event(first.source, encode_relayed_range(range));
-    }
+  } else if (const LocalOutcome outcome =
+                 settlement.is_unconfirmed() ? first.get_local_outcome() : first.outcome_at_expiry;
+             outcome != LocalOutcome::settled && is_robot(first.source)) {
+    // `reconcile` finds the datagrams in the operator's log by this record.
+    const LegPosition source{get_key_prefix(gateway_.get_peer(first.source)->public_key),
+                             first.epoch, first.sequence};
+    gateway_.record_event(first.source,
+                          encode_relayed_range({source, settlement.position,
+                                                outcome == LocalOutcome::not_delivered, count}));
   }
 }
 
@@ -97,33 +90,17 @@ Forwarder::LocalOutcome Forwarder::HeldReceipt::get_local_outcome() const {
   return receipt.is_only_copy() ? LocalOutcome::not_delivered : LocalOutcome::unknown;
 }
 
-void Forwarder::handle_loss(const LossNotice& notice) {
-  for (auto [entry, last] = find_receipts(notice.first_token, notice.count); entry != last;) {
-    const PeerId source = entry->second.source;
-    RelayedLoss loss{entry->second.epoch, entry->second.sequence};
-    const auto extends_loss = [&](const HeldReceipt& held) {
-      return held.source == source && held.epoch == loss.epoch &&
-             held.sequence == loss.first_sequence + loss.count;
-    };
-    for (; entry != last && extends_loss(entry->second); ++entry) {
-      ++loss.count;
-    }
-    send_message(source, loss, kNoticeSendOptions);
-  }
-}
-
 void Forwarder::expire_receipts(TimePoint now) {
-  while (!held_receipts_.empty() && held_receipts_.begin()->second.expiry <= now) {
-    auto node = held_receipts_.extract(held_receipts_.begin());
-    if (HeldReceipt& held = node.mapped(); held.receipt.is_pending()) {
-      held.outcome_at_expiry = held.get_local_outcome();
-      std::exchange(held.receipt, {}).mark_unknown();
-      expired_receipts_.insert(expired_receipts_.end(), std::move(node));
-    }
+  for (expiry_token_ = std::max(expiry_token_, first_token_);
+       expiry_token_ < first_token_ + receipts_.size() &&
+       receipts_[expiry_token_ - first_token_].expiry <= now;
+       ++expiry_token_) {
+    HeldReceipt& held = receipts_[expiry_token_ - first_token_];
+    held.outcome_at_expiry = held.get_local_outcome();
+    std::exchange(held.receipt, {}).mark_unknown();
   }
-  while (!expired_receipts_.empty() &&
-         expired_receipts_.begin()->second.expiry + kExpiredReceiptRetention <= now) {
-    expired_receipts_.erase(expired_receipts_.begin());
+  for (; !receipts_.empty() && receipts_.front().removal_time <= now; ++first_token_) {
+    receipts_.pop_front();
   }
 }
 
@@ -136,9 +113,12 @@ bool Forwarder::post_message(std::size_t worker_index, const RelayMessage& messa
   return is_posted;
 }
 
-std::optional<RefusalReason> Forwarder::send_batch(PeerId peer, const RelayBatch& batch) {
-  const SendResult result = gateway_.send_batch(peer, batch.get_payloads(), batch.options);
-  return result ? std::nullopt : std::optional{result.error().reason};
+bool Forwarder::send_batch(PeerId peer, const RelayBatch& batch) {
+  const SendResult result = gateway_.send_batch(peer, batch.bytes->get_payloads(), batch.options);
+  if (!result) {
+    refuse_batch(peer, batch, result.error().reason);
+  }
+  return result.has_value();
 }
 
 bool Forwarder::send_message(PeerId peer, const ControlMessage& message,
@@ -146,38 +126,40 @@ bool Forwarder::send_message(PeerId peer, const ControlMessage& message,
   return gateway_.send(peer, encode_control_message(message), options).has_value();
 }
 
-void Forwarder::discard_batch(const RelayBatch& batch) {
-  if (is_relay_token(batch.options.token)) {
-    post_settlement({batch.options.token, batch.size(), Outcome::refused});
+void Forwarder::settle_refusal(PeerId peer, SendToken token, std::uint64_t count,
+                               RefusalReason reason) {
+  if (token != 0 && !is_robot(peer)) {
+    drops_[peer].count_drops(Direction::uplink,
+                             to_miss_cause(reason, MissCause::operator_link_full), count);
   }
+  post_settlement(
+      {token, count, Outcome::refused, to_miss_cause(reason, MissCause::robot_link_full)});
 }
 
-const OutcomeReport* Forwarder::handle_feedback(const Event& event) {
-  if (const auto* hint = std::get_if<LossHint>(&event.detail);
-      hint != nullptr && is_relay_token(hint->first_token)) {
-    post_message(get_source_worker(hint->first_token), LossNotice{hint->first_token, hint->count});
+bool Forwarder::handle_feedback(const Event& event) {
+  const auto* const hint = std::get_if<LossHint>(&event.detail);
+  const auto* const report = std::get_if<OutcomeReport>(&event.detail);
+  if (hint != nullptr && hint->first_token >= kFirstTakeoverToken) {
+    post_settlement({hint->first_token, hint->count});
+  } else if (report == nullptr || report->first_token < kFirstTakeoverToken) {
+    return false;
+  } else if (report->outcome == Outcome::refused) {
+    settle_refusal(event.peer, report->first_token, report->count, report->refusal_reason);
+  } else {
+    const LegPosition position{get_key_prefix(gateway_.get_peer(event.peer)->public_key),
+                               event.epoch, report->first_sequence};
+    post_settlement(
+        {report->first_token, report->count, report->outcome, {}, report->is_forwarded, position});
   }
-  const auto* report = std::get_if<OutcomeReport>(&event.detail);
-  if (report == nullptr || !is_relay_token(report->first_token)) {
-    return nullptr;
-  }
-  Settlement settlement{.first_token = report->first_token,
-                        .count = report->count,
-                        .outcome = report->outcome,
-                        .is_forwarded = report->is_forwarded};
-  if (const Peer& peer = *gateway_.get_peer(event.peer);
-      report->outcome != Outcome::refused && peer.role != PeerRole::robot) {
-    settlement.position = {get_key_prefix(peer.public_key), event.epoch, report->first_sequence};
-  }
-  post_settlement(settlement);
-  return report->outcome == Outcome::refused ? report : nullptr;
+  return true;
 }
 
 void Forwarder::post_settlement(const Settlement& settlement) {
-  if (const std::size_t source = get_source_worker(settlement.first_token);
-      source == bus_.get_worker_index()) {
+  const std::size_t source =
+      (settlement.first_token - kFirstTakeoverToken) >> kReceiptNumberBitCount;
+  if (source == bus_.get_worker_index()) {
     handle_settlement(settlement);
-  } else {
+  } else if (settlement.first_token != 0) {
     post_message(source, settlement);
   }
 }

@@ -1,17 +1,10 @@
 #pragma once
 
-#include <map>
-
-#include "api/internal_endpoint.h"
-#include "takeover/host.h"
+#include "base/ring_queue.h"
+#include "takeover/drop_counters.h"
 #include "takeover/relay/relay_message.h"
 
 namespace mpdgram::takeover {
-
-/// Returns true if a Forwarder has issued `token`.
-[[nodiscard]] constexpr bool is_relay_token(SendToken token) {
-  return token >= kFirstTakeoverToken;
-}
 
 /// Passes datagrams from the worker that received them to the one that sends them on, and their
 /// outcomes back. A relayed datagram is thus delivered on its first leg only once it is delivered
@@ -29,8 +22,6 @@ class Forwarder {
   /// Keeps each receipt until its Settlement, and returns the first of their consecutive tokens.
   [[nodiscard]] SendToken hold_receipts(std::span<const Delivery> deliveries);
   void handle_settlement(const Settlement& settlement);
-  /// Tells the datagrams' source.
-  void handle_loss(const LossNotice& notice);
   void expire_receipts(TimePoint now);
 
   /// Returns false if the worker's queue has `capacity` messages.
@@ -38,16 +29,23 @@ class Forwarder {
                     std::size_t capacity = kWorkerQueueCapacity);
 
   // The second leg.
-  /// Returns the reason if `batch` is refused, which leaves its receipts unsettled.
-  [[nodiscard]] std::optional<RefusalReason> send_batch(PeerId peer, const RelayBatch& batch);
+  /// Returns false, and discards `batch`, if it is refused.
+  bool send_batch(PeerId peer, const RelayBatch& batch);
   /// Returns true if `message` is accepted.
   bool send_message(PeerId peer, const ControlMessage& message,
                     const SendOptions& options = kControlSendOptions);
-  /// Makes the datagrams of `batch` a gap of their first leg.
-  void discard_batch(const RelayBatch& batch);
-  /// Passes on the outcome or loss hint in `event`, if it concerns relayed datagrams. Returns the
-  /// report if they were refused.
-  const OutcomeReport* handle_feedback(const Event& event);
+  /// Each makes the datagrams of `batch` a gap of their first leg.
+  void discard_batch(const RelayBatch& batch, MissCause cause) {
+    post_settlement({batch.options.token, batch.size(), Outcome::refused, cause});
+  }
+  void refuse_batch(PeerId peer, const RelayBatch& batch, RefusalReason reason) {
+    settle_refusal(peer, batch.options.token, batch.size(), reason);
+  }
+  /// Returns true, and passes it on, if `event` is an outcome or a loss hint of relayed datagrams.
+  bool handle_feedback(const Event& event);
+
+  /// Returns the drops of both directions of the driver `peer` that it has not been told of.
+  [[nodiscard]] DropCounters& get_drops(PeerId peer) { return drops_[peer]; }
 
  private:
   /// What the gateway's own applications have done with a relayed datagram.
@@ -58,28 +56,28 @@ class Forwarder {
 
     api::Receipt receipt;
     TimePoint expiry;
-    PeerId source{};
+    TimePoint removal_time;
     Epoch epoch = 0;
     SequenceNumber sequence = 0;
+    PeerId source{};
     LocalOutcome outcome_at_expiry = LocalOutcome::settled;
   };
 
-  [[nodiscard]] auto find_receipts(SendToken first_token, std::uint64_t count) {
-    return std::pair{held_receipts_.lower_bound(first_token),
-                     held_receipts_.lower_bound(first_token + count)};
+  [[nodiscard]] bool is_robot(PeerId peer) const {
+    return gateway_.get_peer(peer)->role == PeerRole::robot;
   }
-  /// Logs where the operator's log has those of `receipts` that `settlement` concerns.
-  void record_relayed_ranges(const std::map<SendToken, HeldReceipt>& receipts,
-                             const Settlement& settlement);
+  void settle_refusal(PeerId peer, SendToken token, std::uint64_t count, RefusalReason reason);
+  /// `settlement` concerns the consecutive datagrams from `first`, whose local outcomes are equal.
+  void report_range(const HeldReceipt& first, const Settlement& settlement);
   void post_settlement(const Settlement& settlement);
 
   api::InternalGateway& gateway_;
   WorkerBus& bus_;
   Host& host_;
-  std::map<SendToken, HeldReceipt> held_receipts_;
-  /// The empty receipts of datagrams that were settled as unknown before their Settlement.
-  std::map<SendToken, HeldReceipt> expired_receipts_;
-  SendToken next_token_;
+  RingQueue<HeldReceipt> receipts_;
+  SendToken first_token_;       ///< Of `receipts_`.
+  SendToken expiry_token_ = 0;  ///< No receipt with a lower token can still expire.
+  std::map<PeerId, DropCounters> drops_;
 };
 
 }  // namespace mpdgram::takeover

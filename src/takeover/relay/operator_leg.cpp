@@ -22,15 +22,15 @@ constexpr Duration kDrivingTimeout = std::chrono::seconds{1};
 void OperatorLeg::handle_command(const Delivery& delivery, const Command& command) {
   const auto session = sessions_.find(command.session);
   if (session == sessions_.end()) {
-    drops_.count_drops(Direction::commands, MissCause::not_lease_holder, 1);
+    forwarder_.get_drops(peer_).count_drops(Direction::commands, MissCause::not_lease_holder, 1);
     return;
   }
-  if (command.session != command_session_ || session->second.robot_name != command_robot_name_) {
+  if (command.session != command_message_.session ||
+      session->second.robot_name != command_message_.robot_name) {
     commands_.flush_overdue_batches(kNever);
-    command_session_ = command.session;
-    command_robot_name_ = session->second.robot_name;
+    command_message_ = {get_identity().name, session->second.robot_name, command.session};
   }
-  commands_.add_datagram(delivery, command.header.get_substream(), encode_control_message(command));
+  commands_.add_datagram(delivery, command.header.get_substream(), command);
 }
 
 void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request) {
@@ -43,7 +43,7 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
     return;
   }
   control_options_ = make_control_options(delivery.deadline - delivery.capture_time);
-  drops_.flush_reports([this](const DropReport& report) {
+  forwarder_.get_drops(peer_).flush_reports([this](const DropReport& report) {
     return forwarder_.send_message(peer_, report, control_options_);
   });
   const Permissions permissions = get_permissions(get_identity(), request.name);
@@ -70,9 +70,13 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
   }
   request.gateway_age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
   std::string robot_name{std::exchange(request.name, {})};
-  route_request(
-      {get_route(delivery.epoch), get_identity().name, std::move(robot_name), std::move(request),
-       delivery.get_relay_options(kControlChannel, kControlSendOptions.priority), now, is_refused});
+  route_request({{bus_.get_worker_index(), peer_, delivery.epoch},
+                 get_identity().name,
+                 std::move(robot_name),
+                 std::move(request),
+                 delivery.get_relay_options(kControlChannel, kControlSendOptions.priority),
+                 now,
+                 is_refused});
 }
 
 bool OperatorLeg::bind_session(TimePoint now, const LeaseRequest& request) {
@@ -89,66 +93,45 @@ void OperatorLeg::route_request(const OperatorRequest& message) {
     directory.store_request(message);
     location = directory.find_robot(message.robot_name);
   });
-  if (!location.worker_index && message.request.state.is_searching) {
+  // The robot's worker answers a search, and repeats the reset of the robot's last connection.
+  const OperatorState& state = message.request.state;
+  if (!location.worker_index &&
+      (state.is_searching ||
+       (state.robot_epoch != 0 && state.robot_epoch == location.last_epoch))) {
     location.worker_index = gateway_.get_worker_index(*gateway_.find_robot(message.robot_name));
   }
   if (location.worker_index) {
     forwarder_.post_message(
         *location.worker_index, message,
         message.is_observation() ? kObserverQueueCapacity : kWorkerQueueCapacity);
-    return;
-  }
-  if (!message.is_answered) {
+  } else if (!message.is_answered) {
     forwarder_.send_message(peer_,
                             GatewayAnswer{RequestProgress::elsewhere, message.request.is_supervisor,
                                           message.robot_name},
                             control_options_);
   }
-  if (const Epoch epoch = location.last_reset.epoch;
-      epoch != 0 && epoch == message.request.state.robot_epoch) {
-    location.last_reset.robot_name = message.robot_name;
-    forwarder_.send_message(peer_, location.last_reset, control_options_);
-  }
 }
 
 void OperatorLeg::handle_event(const Event& event) {
   commands_.handle_event(event);
-  if (const OutcomeReport* const refusal = forwarder_.handle_feedback(event)) {
-    drops_.count_drops(Direction::uplink,
-                       to_miss_cause(refusal->refusal_reason, MissCause::operator_link_full),
-                       refusal->count);
-  } else if (std::holds_alternative<Connected>(event.detail)) {
+  if (std::holds_alternative<Connected>(event.detail)) {
     // The new connection may be that of another process.
     epoch_ = event.epoch;
     sessions_.clear();
-    drops_ = {};
+    forwarder_.get_drops(peer_) = {};
   }
 }
 
 void OperatorLeg::handle_message(const StreamBatch& message) {
-  RelayBatch batch = message.batch;
   if (message.route.epoch < epoch_) {
-    forwarder_.discard_batch(batch);
-    return;
-  }
-  if (!batch.options.capture_time) {  // It is a message of this gateway.
-    batch.options = control_options_;
-  }
-  if (batch.options.token == 0) {
-    (void)forwarder_.send_batch(peer_, batch);
-    return;
-  }
-  driving_end_time_ = gateway_.get_time() + kDrivingTimeout;
-  if (const auto refusal = send_datagrams(batch)) {
-    forwarder_.discard_batch(batch);
-    drops_.count_drops(Direction::uplink, to_miss_cause(*refusal, MissCause::operator_link_full),
-                       batch.size());
-  }
-}
-
-void OperatorLeg::handle_message(const DropNotice& message) {
-  if (message.route.epoch >= epoch_) {
-    drops_.count_drops(message.report.direction, message.report.cause, message.report.count);
+    forwarder_.discard_batch(message.batch, MissCause::disconnected);
+  } else if (message.batch.options.token != 0) {
+    driving_end_time_ = gateway_.get_time() + kDrivingTimeout;
+    send_datagrams(message.batch);
+  } else {  // A message of this gateway has no capture time.
+    const SendOptions& options = message.batch.options;
+    forwarder_.send_batch(peer_,
+                          {message.batch.bytes, options.capture_time ? options : control_options_});
   }
 }
 
@@ -157,37 +140,31 @@ void OperatorLeg::send_observed_batch(Epoch epoch, RelayBatch batch) {
     if (gateway_.get_time() < driving_end_time_) {
       batch.options.priority = Priority::low;
     }
-    (void)send_datagrams(batch);
+    send_datagrams(batch);
   }
 }
 
-std::optional<RefusalReason> OperatorLeg::send_datagrams(const RelayBatch& batch) {
+void OperatorLeg::send_datagrams(const RelayBatch& batch) {
   const std::uint16_t subchannel = batch.options.subchannel;
-  const auto refusal = batch.is_continuation && refused_subchannels_.contains(subchannel)
-                           ? RefusalReason::would_block
-                           : forwarder_.send_batch(peer_, batch);
-  if (refusal) {
-    refused_subchannels_.insert(subchannel);
-  } else {
+  if (batch.is_continuation && refused_subchannels_.contains(subchannel)) {
+    forwarder_.refuse_batch(peer_, batch, RefusalReason::would_block);
+  } else if (forwarder_.send_batch(peer_, batch)) {
     refused_subchannels_.erase(subchannel);
+  } else {
+    refused_subchannels_.insert(subchannel);
   }
-  return refusal;
 }
 
 void OperatorLeg::post_commands(RelayBatch batch, std::span<const Delivery> deliveries) {
   batch.options.token = forwarder_.hold_receipts(deliveries);
-  std::optional<std::size_t> worker_index;
+  command_message_.batch = batch;
+  std::optional<std::size_t> worker;
   bus_.access_directory([&](const RobotDirectory& directory) {
-    worker_index = directory.find_robot(command_robot_name_).worker_index;
+    worker = directory.find_robot(command_message_.robot_name).worker_index;
   });
-  if (!worker_index ||
-      !forwarder_.post_message(
-          *worker_index, CommandBatch{get_route(deliveries.front().epoch), get_identity().name,
-                                      command_robot_name_, command_session_, batch})) {
-    forwarder_.discard_batch(batch);
-    drops_.count_drops(Direction::commands,
-                       worker_index ? MissCause::gateway_overloaded : MissCause::disconnected,
-                       batch.size());
+  if (!worker || !forwarder_.post_message(*worker, command_message_)) {
+    forwarder_.discard_batch(batch,
+                             worker ? MissCause::gateway_overloaded : MissCause::disconnected);
   }
 }
 

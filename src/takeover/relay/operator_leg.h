@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/rate_limiter.h"
-#include "takeover/drop_counters.h"
 #include "takeover/relay/batch_assembler.h"
 #include "takeover/relay/forwarder.h"
 
@@ -21,7 +20,6 @@ class OperatorLeg {
   void handle_request(const Delivery& delivery, LeaseRequest request);
   void handle_event(const Event& event);
   void handle_message(const StreamBatch& message);
-  void handle_message(const DropNotice& message);
   /// Sends `batch` if the connection with `epoch` has room for it. No outcome has any effect.
   void send_observed_batch(Epoch epoch, RelayBatch batch);
 
@@ -33,16 +31,13 @@ class OperatorLeg {
   };
 
   [[nodiscard]] const Peer& get_identity() const { return *gateway_.get_peer(peer_); }
-  [[nodiscard]] OperatorRoute get_route(Epoch epoch) const {
-    return {bus_.get_worker_index(), peer_, epoch};
-  }
   /// Returns false if the session of `request` is that of another robot.
   [[nodiscard]] bool bind_session(TimePoint now, const LeaseRequest& request);
   /// Parks `message`, and passes it to the robot's worker if there is one.
   void route_request(const OperatorRequest& message);
   void post_commands(RelayBatch batch, std::span<const Delivery> deliveries);
   /// Also refuses the rest of a refused batch, which is useless without its first part.
-  [[nodiscard]] std::optional<RefusalReason> send_datagrams(const RelayBatch& batch);
+  void send_datagrams(const RelayBatch& batch);
 
   PeerId peer_;
   api::InternalGateway& gateway_;
@@ -50,15 +45,13 @@ class OperatorLeg {
   Forwarder& forwarder_;
   Epoch epoch_ = 0;                        ///< Of the latest connection.
   std::map<SessionId, Session> sessions_;  ///< Of that connection.
-  SessionId command_session_{};            ///< Of all that `commands_` holds.
-  std::string command_robot_name_;
+  CommandBatch command_message_;           ///< Addresses all that `commands_` holds.
   BatchAssembler commands_{std::bind_front(&OperatorLeg::post_commands, this)};
   std::set<std::uint16_t> refused_subchannels_;        ///< Those whose latest batch was refused.
   TimePoint driving_end_time_ = TimePoint::min();      ///< Until then, observed robots yield.
   SendOptions control_options_ = kControlSendOptions;  ///< With the latest request's lifetime.
   RateLimiter request_limiter_;
   RateLimiter query_limiter_;
-  DropCounters drops_;  ///< Of the driven robot.
 };
 
 }  // namespace mpdgram::takeover

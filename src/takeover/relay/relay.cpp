@@ -15,26 +15,6 @@ auto* find_value(Map& map, PeerId peer) {
   return entry == map.end() ? nullptr : &entry->second;
 }
 
-bool is_relay_feedback(const Event& event) {
-  const auto* report = std::get_if<OutcomeReport>(&event.detail);
-  const auto* hint = std::get_if<LossHint>(&event.detail);
-  return (report != nullptr && is_relay_token(report->first_token)) ||
-         (hint != nullptr && is_relay_token(hint->first_token));
-}
-
-void update_connection(RobotConnection& connection, const Event& event) {
-  if (std::holds_alternative<Connected>(event.detail)) {
-    connection.epoch = event.epoch;
-    connection.is_reachable = true;
-  } else if (event.epoch != connection.epoch) {
-    return;
-  } else if (std::holds_alternative<Reset>(event.detail)) {
-    connection.epoch = 0;
-  } else if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
-    connection.is_reachable = reachability->is_reachable;
-  }
-}
-
 }  // namespace
 
 bool Relay::handle_delivery(PeerRole role, const Delivery& delivery) {
@@ -54,31 +34,37 @@ bool Relay::handle_delivery(PeerRole role, const Delivery& delivery) {
 }
 
 void Relay::handle_event(PeerRole role, const Event& event) {
+  if (forwarder_.handle_feedback(event)) {
+    return;
+  }
   if (role != PeerRole::robot) {
     get_operator_leg(event.peer).handle_event(event);
     return;
   }
-  RobotConnection& connection = get_connection(event.peer);
+  RobotConnection& connection = connections_[event.peer];
   if (std::holds_alternative<Connected>(event.detail)) {
     register_robot(event.peer);
   }
   RobotLeg* const leg = find_value(robot_legs_, event.peer);
   const auto* const reset = std::get_if<Reset>(&event.detail);
-  if (reset == nullptr && !is_relay_feedback(event)) {
+  if (reset == nullptr) {
     host_.write_event(event, gateway_.get_peer(event.peer)->name);
   }
-  forwarder_.handle_feedback(event);
   if (leg != nullptr) {
     leg->handle_event(event);
   } else if (reset != nullptr) {
     connection.last_reset = {event.epoch, {reset->reason}};
   }
-  update_connection(connection, event);
+  const auto* const reachability = std::get_if<Reachability>(&event.detail);
   if (reset != nullptr) {  // It follows the LeaseChange that it causes.
+    connection.epoch = event.epoch == connection.epoch ? Epoch{} : connection.epoch;
     host_.write_event(event, gateway_.get_peer(event.peer)->name);
-  }
-  if (std::holds_alternative<Connected>(event.detail)) {
+  } else if (std::holds_alternative<Connected>(event.detail)) {
+    connection.epoch = event.epoch;
+    connection.is_reachable = true;
     announce_readers(event.peer);
+  } else if (reachability != nullptr && event.epoch == connection.epoch) {
+    connection.is_reachable = reachability->is_reachable;
   }
 }
 
@@ -95,7 +81,21 @@ void Relay::send_notices() {
 
 void Relay::handle_messages(std::span<const RelayMessage> messages) {
   for (const RelayMessage& message : messages) {
-    std::visit([this](const auto& content) { this->handle_message(content); }, message);
+    if (const auto* stream = std::get_if<StreamBatch>(&message)) {
+      get_operator_leg(stream->route.peer).handle_message(*stream);
+    } else if (const auto* observed = std::get_if<ObservedBatch>(&message)) {
+      for (const auto& [route, channels] : *observed->observers) {
+        if (channels[static_cast<std::size_t>(observed->direction)][observed->channel]) {
+          get_operator_leg(route.peer).send_observed_batch(route.epoch, observed->batch);
+        }
+      }
+    } else if (const auto* settlement = std::get_if<Settlement>(&message)) {
+      forwarder_.handle_settlement(*settlement);
+    } else if (const auto* commands = std::get_if<CommandBatch>(&message)) {
+      handle_message(*commands);
+    } else {
+      handle_message(std::get<OperatorRequest>(message));
+    }
   }
 }
 
@@ -172,10 +172,11 @@ void Relay::handle_message(const OperatorRequest& message) {
   if (!robot) {
     return;
   }
-  const RobotConnection& connection = get_connection(*robot);
+  const RobotConnection& connection = connections_[*robot];
   if (connection.epoch == 0 && !gateway_.has_any_standby(*robot)) {
     bus_.access_directory([&](RobotDirectory& directory) {
-      directory.remove_robot(message.robot_name, bus_.get_worker_index(), connection.last_reset);
+      directory.remove_robot(message.robot_name, bus_.get_worker_index(),
+                             connection.last_reset.epoch);
     });
   }
   get_robot_leg(*robot).handle_message(message);
@@ -186,25 +187,8 @@ void Relay::handle_message(const CommandBatch& message) {
   if (RobotLeg* const leg = robot ? find_value(robot_legs_, *robot) : nullptr) {
     leg->handle_message(message);
   } else {
-    forwarder_.discard_batch(message.batch);
+    forwarder_.discard_batch(message.batch, MissCause::disconnected);
   }
-}
-
-void Relay::handle_message(const ObservedBatch& message) {
-  for (const Observer& observer : *message.observers) {
-    if (observer.channels[static_cast<std::size_t>(message.direction)][message.channel]) {
-      get_operator_leg(observer.route.peer)
-          .send_observed_batch(observer.route.epoch, message.batch);
-    }
-  }
-}
-
-void Relay::handle_message(const StreamBatch& message) {
-  get_operator_leg(message.route.peer).handle_message(message);
-}
-
-void Relay::handle_message(const DropNotice& message) {
-  get_operator_leg(message.route.peer).handle_message(message);
 }
 
 void Relay::register_robot(PeerId robot) {
@@ -226,14 +210,12 @@ void Relay::announce_readers(PeerId robot) {
   }
 }
 
-RobotConnection& Relay::get_connection(PeerId robot) { return connections_[robot]; }
-
 OperatorLeg& Relay::get_operator_leg(PeerId peer) {
   return operator_legs_.try_emplace(peer, peer, gateway_, bus_, forwarder_).first->second;
 }
 
 RobotLeg& Relay::get_robot_leg(PeerId peer) {
-  return robot_legs_.try_emplace(peer, peer, get_connection(peer), gateway_, forwarder_, host_)
+  return robot_legs_.try_emplace(peer, peer, connections_[peer], gateway_, forwarder_, host_)
       .first->second;
 }
 

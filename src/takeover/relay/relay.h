@@ -42,16 +42,10 @@ class Relay {
   void handle_control_message(PeerRole role, const Delivery& delivery);
   void handle_message(const OperatorRequest& message);
   void handle_message(const CommandBatch& message);
-  void handle_message(const StreamBatch& message);
-  void handle_message(const ObservedBatch& message);
-  void handle_message(const DropNotice& message);
-  void handle_message(const Settlement& message) { forwarder_.handle_settlement(message); }
-  void handle_message(const LossNotice& message) { forwarder_.handle_loss(message); }
 
   /// Enters `robot` in the directory, and subscribes the requests that were parked there.
   void register_robot(PeerId robot);
   void announce_readers(PeerId robot);
-  [[nodiscard]] RobotConnection& get_connection(PeerId robot);
   [[nodiscard]] OperatorLeg& get_operator_leg(PeerId peer);
   [[nodiscard]] RobotLeg& get_robot_leg(PeerId peer);
 

@@ -15,36 +15,13 @@
 namespace mpdgram::takeover {
 
 /// Control messages that a leg sends together or not at all. Copies share the bytes.
-class RelayBatch {
- public:
-  RelayBatch() : RelayBatch(std::vector<EncodedMessage>{}) {}
-  explicit RelayBatch(std::vector<EncodedMessage> messages,
-                      const SendOptions& send_options = kControlSendOptions)
-      : options(send_options), storage_(std::make_shared<const Storage>(std::move(messages))) {}
+struct RelayBatch {
+  [[nodiscard]] std::size_t size() const { return bytes->get_payloads().size(); }
 
-  [[nodiscard]] Batch get_payloads() const { return storage_->payloads; }
-  [[nodiscard]] std::size_t size() const { return storage_->payloads.size(); }
-  [[nodiscard]] std::size_t count_bytes() const {
-    std::size_t byte_count = 0;
-    for (const Payload payload : get_payloads()) {
-      byte_count += payload.size();
-    }
-    return byte_count;
-  }
-
+  std::shared_ptr<BatchBuffer> bytes = std::make_shared<BatchBuffer>();
   /// The token identifies the receipts that the messages' outcomes settle, or is 0.
-  SendOptions options;
+  SendOptions options = kControlSendOptions;
   bool is_continuation = false;  ///< It lacks the first datagram of the source's batch.
-
- private:
-  struct Storage {
-    explicit Storage(std::vector<EncodedMessage> encoded) : messages(std::move(encoded)) {}
-
-    std::vector<EncodedMessage> messages;
-    std::vector<Payload> payloads{messages.begin(), messages.end()};
-  };
-
-  std::shared_ptr<const Storage> storage_;
 };
 
 /// One connection of an operator.
@@ -78,7 +55,6 @@ struct OperatorRequest {
 
 /// To the robot's worker.
 struct CommandBatch {
-  OperatorRoute route;
   std::string operator_name;
   std::string robot_name;
   SessionId session{};
@@ -107,29 +83,21 @@ struct ObservedBatch {
   RelayBatch batch;
 };
 
-/// To the operator's worker, which accumulates the drops until the operator's next request.
-struct DropNotice {
-  OperatorRoute route;
-  DropReport report;
-};
-
 /// To the worker that received `count` datagrams: their outcome on the second leg.
 struct Settlement {
+  [[nodiscard]] bool is_loss() const { return !outcome || outcome == Outcome::refused; }
+  [[nodiscard]] bool is_unconfirmed() const { return outcome == Outcome::unknown && !is_forwarded; }
+
   SendToken first_token = 0;
   std::uint64_t count = 0;
-  Outcome outcome = Outcome::unknown;
-  std::optional<LegPosition> position;  ///< If they were transmitted to an operator.
+  std::optional<Outcome> outcome;     ///< Nothing for a hint that the leg has probably lost them.
+  MissCause cause = MissCause::lost;  ///< Of a refusal.
   bool is_forwarded = false;
+  LegPosition position;  ///< If they were transmitted.
 };
 
-/// To the worker that received `count` datagrams: the second leg has probably lost them.
-struct LossNotice {
-  SendToken first_token = 0;
-  std::uint64_t count = 0;
-};
-
-using RelayMessage = std::variant<OperatorRequest, CommandBatch, StreamBatch, ObservedBatch,
-                                  DropNotice, Settlement, LossNotice>;
+using RelayMessage =
+    std::variant<OperatorRequest, CommandBatch, StreamBatch, ObservedBatch, Settlement>;
 
 /// 50 ms of the traffic of 40 driven robots at 2,000 datagrams/s.
 inline constexpr std::size_t kWorkerQueueCapacity = 4096;

@@ -17,7 +17,7 @@ class RobotDirectory {
  public:
   struct Location {
     std::optional<std::size_t> worker_index;  ///< Nothing if the robot is elsewhere.
-    RelayedReset last_reset;                  ///< As of remove_robot, and without a name.
+    Epoch last_epoch = 0;                     ///< Of its last connection here, as of remove_robot.
   };
 
   /// Returns the requests that wait for the robot.
@@ -32,10 +32,9 @@ class RobotDirectory {
     return requests;
   }
   /// Has no effect if another worker has added the robot's name since, for a new key.
-  void remove_robot(const std::string& robot_name, std::size_t worker_index,
-                    const RelayedReset& last_reset) {
+  void remove_robot(const std::string& robot_name, std::size_t worker_index, Epoch last_epoch) {
     if (Location& location = locations_[robot_name]; location.worker_index == worker_index) {
-      location = {std::nullopt, last_reset};
+      location = {std::nullopt, last_epoch};
     }
   }
   void store_request(const OperatorRequest& request) {

@@ -58,26 +58,21 @@ void RobotLeg::handle_datagram(const Delivery& delivery, const StreamHeader& hea
   }
   Delivery relayed = delivery;
   relayed.receipt = delivery.receipt.make_relay_copy();  // Only the holder's leg can settle it.
-  uplink_.add_datagram(
-      relayed, header.get_substream(),
-      encode_control_message(RelayedDatagram{proof_->stream, header, delivery.payload}));
-  if (is_for_holder &&
-      gateway_.get_time() + holder->operator_rtt + kMinAssemblySlack > delivery.deadline) {
-    uplink_.flush_batch(delivery.priority);
-  }
+  relayed.ends_batch |=
+      is_for_holder &&
+      gateway_.get_time() + holder->operator_rtt + kMinAssemblySlack > delivery.deadline;
+  uplink_.add_datagram(relayed, header.get_substream(),
+                       RelayedDatagram{proof_->stream, header, delivery.payload});
 }
 
 void RobotLeg::hold_early_datagram(const Delivery& delivery, const StreamHeader& header) {
   const bool is_for_holder = std::ranges::any_of(
       requests_, [this](const auto& entry) { return awaits_status(entry.second); });
-  if (early_datagrams_.get_total_size() >= kMaxWaitingBytes ||
-      (!is_for_holder && !observers_.get_channels()[delivery.channel])) {
-    return;
+  if (early_datagrams_.get_total_size() < kMaxWaitingBytes &&
+      (is_for_holder || observers_.get_channels()[delivery.channel])) {
+    early_datagrams_.push_back({.value = {HeldDelivery{delivery}, header},
+                                .size = std::max(delivery.payload.size(), kMaxPayloadSize)});
   }
-  EarlyDatagram early{delivery, header, {delivery.payload.begin(), delivery.payload.end()}};
-  early.delivery.payload = early.delivery.relay_header = {};
-  early_datagrams_.push_back(
-      {.value = std::move(early), .size = std::max(delivery.payload.size(), kMaxPayloadSize)});
 }
 
 void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMessage& message) {
@@ -104,14 +99,13 @@ void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMes
     } else if (&request != holder && !std::holds_alternative<Unsupported>(message)) {
       continue;
     }
-    const EncodedMessage encoded_answer = encode_control_message(answer);
-    const RelayedMessage relayed{delivery.epoch, encoded_answer, lease_.get_robot_name()};
-    post_to_operator(request, RelayBatch{{encode_control_message(relayed)}, options});
+    const EncodedMessage bytes = encode_control_message(answer);
+    post_to_operator(request, RelayedMessage{delivery.epoch, bytes, lease_.get_robot_name()},
+                     options);
   }
   // A subscriber accepts a new instance's datagrams only after its status.
   while (auto early = proof_ ? early_datagrams_.pop_due(kNever) : std::nullopt) {
-    early->delivery.payload = early->payload;
-    handle_datagram(early->delivery, early->header);
+    handle_datagram(early->first, early->second);
   }
 }
 
@@ -119,13 +113,7 @@ void RobotLeg::handle_event(const Event& event) {
   uplink_.handle_event(event);
   const bool is_current = event.epoch == connection_.epoch;
   const auto* const reset = std::get_if<Reset>(&event.detail);
-  if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
-    if (const Request* const request = find_holder_request(); request != nullptr &&
-                                                              report->outcome == Outcome::refused &&
-                                                              is_relay_token(report->first_token)) {
-      report_refusal(request->route, report->refusal_reason, report->count);
-    }
-  } else if (reset != nullptr) {
+  if (reset != nullptr) {
     post_reset(event.epoch, *reset);
   }
   if (is_current ? reset == nullptr : !std::holds_alternative<Connected>(event.detail)) {
@@ -259,30 +247,23 @@ void RobotLeg::handle_message(const CommandBatch& message) {
   const RelayBatch& batch = message.batch;
   const Request* request = find_request(message.operator_name);
   request = request != nullptr && request->session == message.session ? request : nullptr;
-  std::optional refusal = RefusalReason::not_connected;
   if (request != nullptr && awaits_status(*request)) {
     if ((connection_.epoch != 0 || is_moving_here()) &&
         waiting_commands_.get_total_size() < kMaxWaitingBytes &&
         gateway_.get_time() < *batch.options.capture_time + batch.options.lifetime) {
       waiting_commands_.push_back(
-          {.value = message, .size = std::max(batch.count_bytes(), kMaxPayloadSize)});
-      return;
+          {.value = message, .size = std::max(batch.bytes->count_bytes(), kMaxPayloadSize)});
+    } else {
+      forwarder_.discard_batch(batch, MissCause::disconnected);
     }
   } else if (request != nullptr && may_command(*request)) {
     repeat_preemption(requests_.at(message.operator_name), batch.options);
-    refusal = forwarder_.send_batch(peer_, batch);
-    if (!refusal && request == find_holder_request()) {
+    if (forwarder_.send_batch(peer_, batch) && request == find_holder_request()) {
       copy_commands_to_observers(batch);
     }
   } else {
     host_.count_drops(HostDropReason::not_lease_holder, batch.size());
-    forwarder_.discard_batch(batch);
-    post_drops(message.route, MissCause::not_lease_holder, batch.size());
-    return;
-  }
-  if (refusal) {
-    forwarder_.discard_batch(batch);
-    report_refusal(message.route, *refusal, batch.size());
+    forwarder_.discard_batch(batch, MissCause::not_lease_holder);
   }
 }
 
@@ -292,13 +273,13 @@ void RobotLeg::copy_commands_to_observers(const RelayBatch& batch) {
   if (!proof_ || !observers_.get_channels(Direction::commands)[channel]) {
     return;
   }
-  std::vector<EncodedMessage> messages;
-  for (const Payload payload : batch.get_payloads()) {
+  RelayBatch copy{.options = batch.options};
+  for (const Payload payload : batch.bytes->get_payloads()) {
     const Command command = decode_message_as<Command>(payload).value_or(Command{});
-    messages.push_back(encode_control_message(RelayedDatagram{
-        proof_->stream, command.header, command.payload, std::uint64_t{proof_->term} + 1}));
+    append_control_message(RelayedDatagram{proof_->stream, command.header, command.payload,
+                                           std::uint64_t{proof_->term} + 1},
+                           *copy.bytes);
   }
-  RelayBatch copy{std::move(messages), batch.options};
   copy.options.token = 0;
   copy.options.subchannel = get_subchannel(batch.options.subchannel, Direction::commands);
   observers_.post_batch(Direction::commands, channel, copy);
@@ -392,7 +373,7 @@ void RobotLeg::handle_tick(TimePoint now) {
   if (!has_left_) {  // Otherwise the statuses take the new gateway, and commands still this one.
     lease_.expire_lease(now, connection_.is_reachable);
   }
-  while (!early_datagrams_.empty() && early_datagrams_[0].value.delivery.deadline <= now) {
+  while (!early_datagrams_.empty() && early_datagrams_[0].value.first.deadline <= now) {
     early_datagrams_.extract(0);
   }
   uplink_.flush_overdue_batches(now);
@@ -482,28 +463,21 @@ void RobotLeg::post_to_operator(const Request& request, const RelayBatch& batch)
   const bool is_query = request.action == LeaseAction::query;
   if (!forwarder_.post_message(request.route.worker_index, StreamBatch{request.route, batch},
                                is_query ? kObserverQueueCapacity : kWorkerQueueCapacity)) {
-    forwarder_.discard_batch(batch);
+    forwarder_.discard_batch(batch, MissCause::gateway_overloaded);
   }
+}
+
+void RobotLeg::post_to_operator(const Request& request, const ControlMessage& message,
+                                const SendOptions& options) {
+  const RelayBatch batch{.options = options};
+  append_control_message(message, *batch.bytes);
+  post_to_operator(request, batch);
 }
 
 void RobotLeg::retry_waiting_commands() {
   for (std::size_t count = waiting_commands_.size(); count > 0; --count) {
     handle_message(waiting_commands_.extract(0));
   }
-}
-
-void RobotLeg::report_refusal(const OperatorRoute& route, RefusalReason reason,
-                              std::uint64_t count) {
-  // Without a status, the lifetime was spent on the move and not on the distance.
-  post_drops(route,
-             proof_ ? to_miss_cause(reason, MissCause::robot_link_full) : MissCause::disconnected,
-             count);
-}
-
-void RobotLeg::post_drops(const OperatorRoute& route, MissCause cause, std::uint64_t count) {
-  forwarder_.post_message(
-      route.worker_index,
-      DropNotice{route, {Direction::commands, cause, static_cast<std::uint32_t>(count)}});
 }
 
 }  // namespace mpdgram::takeover

@@ -78,12 +78,6 @@ class RobotLeg {
     std::uint32_t term = 0;
     StreamId stream{};
   };
-  /// A datagram that has arrived before the connection's first status.
-  struct EarlyDatagram {
-    Delivery delivery;
-    StreamHeader header;
-    std::vector<std::byte> payload;
-  };
 
   [[nodiscard]] const Request* find_request(const std::string& operator_name) const;
   /// Returns null unless the holder of the lease has requested this robot.
@@ -119,17 +113,14 @@ class RobotLeg {
   /// Returns a subchannel of an operator's leg that other robots are unlikely to use.
   [[nodiscard]] std::uint16_t get_subchannel(SubstreamId substream, Direction direction) const;
   void post_to_operator(const Request& request, const RelayBatch& batch);
-  void post_to_operator(const Request& request, const ControlMessage& message) {
-    post_to_operator(request, RelayBatch{{encode_control_message(message)}});
-  }
+  void post_to_operator(const Request& request, const ControlMessage& message,
+                        const SendOptions& options = kControlSendOptions);
   void post_answer(const Request& request, RequestProgress progress) {
     post_to_operator(request,
                      GatewayAnswer{progress, request.is_supervisor, lease_.get_robot_name()});
   }
   void post_last_reset(const Request& request);
   void retry_waiting_commands();
-  void report_refusal(const OperatorRoute& route, RefusalReason reason, std::uint64_t count);
-  void post_drops(const OperatorRoute& route, MissCause cause, std::uint64_t count);
 
   PeerId peer_;
   api::InternalGateway& gateway_;
@@ -145,7 +136,8 @@ class RobotLeg {
   HealthReporter health_;
   std::map<std::string, Request> requests_;  ///< By operator name.
   DeadlineQueue<CommandBatch> waiting_commands_;
-  DeadlineQueue<EarlyDatagram> early_datagrams_;
+  /// Those that have arrived before the connection's first status.
+  DeadlineQueue<std::pair<HeldDelivery, StreamHeader>> early_datagrams_;
   ObserverSet observers_{forwarder_, connection_};
   RateLimiter query_limiter_;
   TimePoint forward_time_ = TimePoint::min();  ///< Of the latest request to the robot.

@@ -19,11 +19,11 @@ std::uint64_t StreamReceiver::Substream::find_batch_end() const {
       return 0;
     }
     const std::uint64_t offset = index - held.begin()->first;
-    if (offset >= (datagram.delivery.starts_batch ? 1 : kMaxBatchSize)) {
+    if (offset >= (datagram.starts_batch ? 1 : kMaxBatchSize)) {
       return index;
     }
     expected_index = index + 1;
-    if (datagram.delivery.ends_batch) {
+    if (datagram.ends_batch) {
       return expected_index;
     }
   }
@@ -55,17 +55,15 @@ void StreamReceiver::insert_datagram(TimePoint now, const StreamHeader& header, 
     deliver_datagram(now, substream, delivery);
     return;
   }
-  const Payload payload = std::exchange(delivery.payload, {});
   const TimePoint due_time = delivery.deadline - kReadMargin;
-  held_size_ += get_held_size(payload);
+  held_size_ += get_held_size(delivery.payload);
   next_timeout_ = std::min(next_timeout_, due_time);
   waiting_substreams_.insert(header.get_substream());
   const bool extends_batch = !header.starts_batch && !header.ends_batch &&
                              !substream.held.empty() &&
                              substream.held.rbegin()->first + 1 == header.index;
-  substream.held.emplace(
-      header.index,
-      HeldDatagram{header.awaited_end, std::move(delivery), {payload.begin(), payload.end()}});
+  substream.held.emplace(header.index,
+                         HeldDatagram{HeldDelivery{std::move(delivery)}, header.awaited_end});
   if (held_size_ > kMaxHeldSize) {
     flush_datagrams(now);
   } else if (due_time <= now || !extends_batch) {
@@ -109,11 +107,11 @@ void StreamReceiver::release_datagrams(TimePoint now, TimePoint horizon) {
     Substream& substream = substreams_.at(id);
     std::uint64_t due_end = 0;
     for (const auto& [index, datagram] : substream.held) {
-      due_end = datagram.delivery.deadline - kReadMargin <= horizon ? index + 1 : due_end;
+      due_end = datagram.deadline - kReadMargin <= horizon ? index + 1 : due_end;
     }
     advance_substream(now, substream, due_end);
     for (const auto& [index, datagram] : substream.held) {
-      next_timeout_ = std::min(next_timeout_, datagram.delivery.deadline - kReadMargin);
+      next_timeout_ = std::min(next_timeout_, datagram.deadline - kReadMargin);
     }
     return substream.held.empty();
   });
@@ -124,10 +122,8 @@ void StreamReceiver::advance_substream(TimePoint now, Substream& substream, std:
     while (!substream.held.empty() && substream.held.begin()->first < end) {
       auto node = substream.held.extract(substream.held.begin());
       skip_to(substream, node.key());
-      HeldDatagram& datagram = node.mapped();
-      held_size_ -= get_held_size(datagram.payload);
-      datagram.delivery.payload = datagram.payload;
-      deliver_datagram(now, substream, datagram.delivery);
+      held_size_ -= get_held_size(node.mapped().payload);
+      deliver_datagram(now, substream, node.mapped());
     }
     skip_to(substream, end);
     end = substream.find_batch_end();

@@ -5,7 +5,6 @@
 #include <map>
 #include <set>
 #include <span>
-#include <vector>
 
 #include "takeover/control_message.h"
 #include "takeover/host.h"
@@ -53,10 +52,8 @@ class StreamReceiver {
   [[nodiscard]] std::uint64_t get_settled_count() const { return settled_count_; }
 
  private:
-  struct HeldDatagram {
+  struct HeldDatagram : HeldDelivery {
     std::uint64_t awaited_end = 0;
-    Delivery delivery;  ///< Without its payload.
-    std::vector<std::byte> payload;
   };
   struct Substream {
     /// Returns the index after the oldest batch if none of it can still arrive, and otherwise 0.

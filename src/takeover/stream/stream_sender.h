@@ -16,6 +16,11 @@ enum class RouteId : std::uint64_t {};
   return batch.size() > 1 || (!batch.empty() && batch.front().size() > kMaxPayloadSize);
 }
 
+/// The endpoint's limit includes room for a relay header, which no application may use.
+[[nodiscard]] inline bool is_too_large(Batch batch) {
+  return std::ranges::any_of(batch, [](Payload bytes) { return bytes.size() > kMaxMessageSize; });
+}
+
 /// Numbers the datagrams of one stream at its source. Each (channel, subchannel) is a substream
 /// with its own indices, which continue across connections.
 class StreamSender {
