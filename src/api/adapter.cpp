@@ -12,6 +12,13 @@
 namespace mpdgram::api {
 namespace {
 
+/// A longer tick could make the successors of a datagram with less remaining lifetime late.
+constexpr Duration kUrgentLifetime = std::chrono::milliseconds{25};
+
+bool is_urgent(const Datagram& datagram) {
+  return datagram.priority == Priority::high || datagram.remaining_lifetime < kUrgentLifetime;
+}
+
 /// Implements the Endpoint part of `Interface`, which is one of the internal interfaces.
 template <typename Interface, typename Core>
 class EndpointAdapter : public Interface {
@@ -50,10 +57,18 @@ class EndpointAdapter : public Interface {
   }
 
   std::optional<Datagram> receive() final {
-    return poll_output([this] { return core_.receive(get_time()); });
+    auto datagram = poll_output([this] { return core_.receive(get_time()); });
+    if (datagram && is_urgent(*datagram)) {
+      handle_urgent_traffic();
+    }
+    return datagram;
   }
   std::optional<TakenDatagram> take_datagram() final {
-    return poll_output([this] { return core_.take_datagram(get_time()); });
+    auto taken = poll_output([this] { return core_.take_datagram(get_time()); });
+    if (taken && (is_urgent(taken->datagram) || !taken->relay_header.empty())) {
+      handle_urgent_traffic();
+    }
+    return taken;
   }
   void settle_datagram(const DeliveryId& id, Disposition disposition) final {
     if (core_.settle_datagram(id, disposition)) {
@@ -118,6 +133,7 @@ class EndpointAdapter : public Interface {
   [[nodiscard]] Core& get_core() const { return core_; }
   [[nodiscard]] const driver::Driver& get_driver() const { return *driver_; }
   void flush() { driver_->flush(); }
+  void handle_urgent_traffic() { driver_->handle_urgent_traffic(); }
 
   /// Returns `result`, the value of an input to the core, after flushing that input's output.
   template <typename Value>
@@ -274,6 +290,7 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
         fleet_(std::move(fleet)) {}
 
   SendResult send_batch(PeerId robot, Batch batch, const SendOptions& options) override {
+    handle_urgent_traffic();  // Pacing and the answer's acknowledgement would wait for the tick.
     return flush_after(get_core().send_batch(get_time(), robot, batch, options));
   }
   [[nodiscard]] SendRate get_send_rate(PeerId robot) const override {

@@ -3,6 +3,7 @@
 // The public factories with the internal interfaces and a choice of clock.
 
 #include "api/internal_endpoint.h"
+#include "runtime/driver/thread_link.h"
 #include "runtime/io/clock.h"
 
 namespace mpdgram::driver {
@@ -20,9 +21,11 @@ namespace mpdgram::api {
     const RobotConfig& config, const io::Clock& clock,
     std::shared_ptr<driver::GatewayStore> shared_gateways = nullptr);
 
-/// The workers share `directory`, or if that is null, one of `config.robots`.
+/// The workers share `directory`, or if that is null, one of `config.robots`. `links` is empty, or
+/// has one for each worker, which must outlive it.
 [[nodiscard]] Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
     const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock,
-    const gateway::SharedPeerDirectory& directory = nullptr);
+    const gateway::SharedPeerDirectory& directory = nullptr,
+    std::span<driver::ThreadLink* const> links = {});
 
 }  // namespace mpdgram::api

@@ -57,7 +57,8 @@ Result<std::vector<io::FileDescriptor>> duplicate_descriptors(
 Result<std::unique_ptr<InternalGateway>> open_worker(const GatewayConfig& config,
                                                      const gateway::GatewayCoreConfig& core_config,
                                                      const driver::SharedFiles& files,
-                                                     io::UdpSocket socket, const io::Clock& clock) {
+                                                     io::UdpSocket socket, const io::Clock& clock,
+                                                     driver::ThreadLink* link) {
   auto random = std::make_unique<driver::SystemRandomSource>();
   auto core_owner = gateway::make_gateway_core(clock.get_time(), core_config, *random);
   auto resources = driver::open_driver_resources(files, {.state_directory = config.state_directory,
@@ -72,7 +73,8 @@ Result<std::unique_ptr<InternalGateway>> open_worker(const GatewayConfig& config
         .needs_wall_clock = config.policy.stated_clock_error.has_value(),
         .cpu_quota =
             std::min(io::read_cpu_quota() / static_cast<double>(core_config.worker_count), 1.0),
-        .max_packets_per_pass = kMaxPacketsPerPass};
+        .max_packets_per_pass = kMaxPacketsPerPass,
+        .thread_link = link};
     auto driver = std::make_unique<driver::SocketDriver>(std::move(random), std::move(*core_owner),
                                                          std::move(*resources), options);
     const auto open_send_socket = [worker_count = core_config.worker_count,
@@ -91,7 +93,7 @@ Result<std::unique_ptr<InternalGateway>> open_worker(const GatewayConfig& config
 
 Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
     const GatewayConfig& config, std::size_t worker_count, const io::Clock& clock,
-    const gateway::SharedPeerDirectory& directory) {
+    const gateway::SharedPeerDirectory& directory, std::span<driver::ThreadLink* const> links) {
   if (const auto valid =
           check_all(driver::check_openssl_algorithms(), validate_endpoint_config(config));
       !valid) {
@@ -124,7 +126,8 @@ Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
   std::vector<std::unique_ptr<InternalGateway>> workers;
   for (io::UdpSocket& socket : *sockets) {
     core_config->worker_index = workers.size();
-    auto worker = open_worker(config, *core_config, *files, std::move(socket), clock);
+    auto worker = open_worker(config, *core_config, *files, std::move(socket), clock,
+                              links.empty() ? nullptr : links[workers.size()]);
     if (!worker) {
       return tl::unexpected{worker.error()};
     }

@@ -8,9 +8,12 @@
 
 #include "api/client/worker_link.h"
 #include "daemon/clients/peer_summary.h"
+#include "runtime/io/clock.h"
 
 namespace mpdgram::daemon {
 namespace {
+
+using namespace std::chrono_literals;
 
 class ClientPortTest : public testing::Test, public PeerSender {
  public:
@@ -63,6 +66,92 @@ TEST_F(ClientPortTest, InitialGapStartsAtFirstSequenceNumberOfThisDaemon) {
 
   EXPECT_EQ(state.poll_event().value().detail, EventDetail{Connected{}});
   EXPECT_EQ(state.poll_event().value().detail, (EventDetail{Gap{500, 3}}));
+}
+
+/// A gateway's worker whose thread ticks, and one of its clients.
+class TickingPortTest : public ClientPortTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(
+        add_client_port(ports, mailbox, ipc::PeerKind::robots, [](PeerId) { return Peer{}; }));
+    ports.handle_event({kOnlyPeer, 1, Connected{}}, "r1");
+    post_link(std::move(ends.second));
+    ports.handle_readable(0);
+  }
+
+  void write_datagram(Duration lifetime = 1h, Priority priority = Priority::normal) {
+    ports.write_delivery({.epoch = 1,
+                          .sequence = next_sequence++,
+                          .deadline = now + lifetime,
+                          .payload = payload,
+                          .priority = priority},
+                         "r1");
+    ports.flush();
+  }
+
+  /// Returns how many datagrams the client has got since the previous call.
+  std::size_t count_arrivals() {
+    link.exchange_messages();
+    std::size_t count = 0;
+    while (state.receive_datagram()) {
+      ++count;
+    }
+    return count;
+  }
+
+  /// Returns count_arrivals after a tick at `delay` from now.
+  std::size_t run_tick(Duration delay) {
+    std::vector<DeferredWrite*> writes;
+    ports.list_deferred_writes(now += delay, writes);
+    for (DeferredWrite* const write : writes) {
+      write->flush(now);
+    }
+    return count_arrivals();
+  }
+
+  std::pair<ipc::LinkDescriptors, ipc::LinkDescriptors> ends = ipc::create_link().value();
+  api::ClientState state;
+  api::WorkerLink link{std::move(ends.first.socket),
+                       ipc::ClaimTable::map_memory(ends.first.claim_memory).value(),
+                       {.channels = {0}},
+                       ipc::PeerKind::robots,
+                       state};
+  std::vector<std::byte> payload = std::vector<std::byte>(1000);
+  SequenceNumber next_sequence = 0;
+  /// Ahead of the real clock, which flush reads, and at the start of every write interval.
+  TimePoint now = std::chrono::ceil<std::chrono::hours>(io::read_host_time()) + 1h;
+};
+
+TEST_F(TickingPortTest, PromptTickWritesOncePerTwoMillisecondsAndSparseTrafficAtOnce) {
+  ports.set_tick_mode(endpoint::TickMode::prompt);
+  for (const auto& [delay, expected_count] :
+       {std::pair{500us, 1}, {500us, 0}, {500us, 0}, {500us, 3}, {5500us, 1}}) {
+    write_datagram();
+    EXPECT_EQ(count_arrivals(), 0);
+    EXPECT_EQ(run_tick(delay), expected_count);
+  }
+}
+
+TEST_F(TickingPortTest, RelaxedTickCollectsForEightMillisecondsOrOneFullBatch) {
+  ports.set_tick_mode(endpoint::TickMode::relaxed);
+  run_tick(0ms);
+  for (const int expected_count : {0, 0, 0, 4}) {
+    write_datagram();
+    EXPECT_EQ(run_tick(2ms), expected_count);
+  }
+  for (int count = 0; count < 70; ++count) {
+    write_datagram();
+  }
+  EXPECT_EQ(run_tick(2ms), 70);
+}
+
+TEST_F(TickingPortTest, HighPriorityAndNearDeadlineWaitForNoTick) {
+  ports.set_tick_mode(endpoint::TickMode::relaxed);
+  run_tick(0ms);
+  write_datagram(30ms);
+  EXPECT_EQ(count_arrivals(), 1);
+  write_datagram(1h, Priority::high);
+  EXPECT_EQ(count_arrivals(), 1);
 }
 
 /// An operator daemon that was started without a robot, and one of its clients.

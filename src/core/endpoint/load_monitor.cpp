@@ -62,11 +62,7 @@ bool LoadMonitor::should_discard(TimePoint now,
 
 void LoadMonitor::finish_read(TimePoint start_time, TimePoint now, bool has_backlog,
                               absl::FunctionRef<HostCounters()> read_counters) {
-  if (!ticks_) {
-    ticks_.emplace(start_time);
-    interval_.start = start_time;
-  }
-  ticks_->handle_read(start_time, read_packet_count_);
+  interval_.start = std::min(interval_.start, start_time);
   interval_.packet_count += std::exchange(read_packet_count_, 0);
   interval_.has_emptied |= !has_backlog;
   has_backlog_ = has_backlog && queue_delay_ > kBacklogDelay;

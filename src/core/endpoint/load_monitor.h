@@ -6,7 +6,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "core/endpoint/tick_policy.h"
 #include "mpdgram/clock.h"
 
 namespace mpdgram::endpoint {
@@ -37,8 +36,8 @@ struct LoadSample {
   double utilization = 0;   ///< CPU time over the quota for `length`.
 };
 
-/// Measures an endpoint's load from its driver's reads, and tells the driver when to read and what
-/// to discard. See journal/gateway-overload.md.
+/// Measures an endpoint's load from its driver's reads, and tells the driver what to discard.
+/// See journal/gateway-overload.md.
 class LoadMonitor {
  public:
   static constexpr Duration kSampleInterval = std::chrono::milliseconds{50};
@@ -70,10 +69,9 @@ class LoadMonitor {
   [[nodiscard]] bool has_backlog() const { return has_backlog_; }
   /// Returns the start of the latest read that emptied the sockets, or kNever before the first.
   [[nodiscard]] TimePoint get_drain_time() const { return drain_time_; }
-  /// Returns when to read next, or kNever if every packet should wake the driver.
-  [[nodiscard]] TimePoint get_next_tick() const {
-    return ticks_ ? ticks_->get_next_tick() : kNever;
-  }
+  /// Returns false if packets may wait for a long tick, as far as the core knows. See TickPolicy.
+  [[nodiscard]] bool needs_prompt_reads() const { return needs_prompt_reads_; }
+  void set_prompt_reads(bool is_needed) { needs_prompt_reads_ = is_needed; }
   /// Returns since when poll_sample has a result, or kNever.
   [[nodiscard]] TimePoint get_sample_time() const { return sample_ ? interval_.start : kNever; }
   [[nodiscard]] std::optional<LoadSample> poll_sample() { return std::exchange(sample_, {}); }
@@ -98,7 +96,6 @@ class LoadMonitor {
   std::optional<LoadSample> sample_;
   std::optional<HostCounters> counters_;  ///< At the start of `interval_`, unless that was quiet.
   bool has_overflowed_ = false;
-  std::optional<TickPolicy> ticks_;  ///< Set by the first read.
   std::size_t read_packet_count_ = 0;
   TimePoint drain_time_ = kNever;
 
@@ -111,6 +108,7 @@ class LoadMonitor {
   bool is_discarding_ = false;
   bool is_throttling_ = false;
   bool has_backlog_ = false;
+  bool needs_prompt_reads_ = true;
 };
 
 }  // namespace mpdgram::endpoint

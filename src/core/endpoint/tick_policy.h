@@ -1,18 +1,31 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <cstdint>
 
 #include "mpdgram/clock.h"
 
 namespace mpdgram::endpoint {
 
-/// Decides when a driver reads its sockets once per tick instead of waking for each packet.
+enum class TickMode : std::uint8_t {
+  none,     ///< Each packet wakes the thread.
+  prompt,   ///< There is urgent traffic.
+  relaxed,  ///< Datagrams may wait a few milliseconds for a batch.
+};
+
+/// Decides when a thread reads its sockets once per tick instead of waking for each packet, and how
+/// long a tick is.
 ///
 /// A wake-up costs more CPU time than the packet that causes it. Kernel timestamps keep the delay
-/// estimates exact while packets wait for the tick. See journal/gateway-cpu.md.
+/// estimates exact while packets wait for the tick. See journal/shared-threads.md.
 class TickPolicy {
  public:
+  /// The tick with urgent traffic, and at a high load.
   static constexpr Duration kTickInterval = std::chrono::microseconds{500};
+  static constexpr Duration kMaxTickInterval = std::chrono::milliseconds{2};
+  /// Traffic that is urgent once in this time keeps the tick short.
+  static constexpr Duration kUrgencyDuration = std::chrono::seconds{2};
 
   explicit TickPolicy(TimePoint now) : window_start_(now) {}
 
@@ -22,24 +35,44 @@ class TickPolicy {
     if (const Duration elapsed = now - window_start_; elapsed >= kWindow) {
       const auto packets_per_tick = window_packet_count_ / (elapsed / kTickInterval);
       is_ticking_ = packets_per_tick >= (is_ticking_ ? kStopPacketsPerTick : kStartPacketsPerTick);
+      batch_interval_ = elapsed / std::max<Duration::rep>(window_packet_count_, 1) * kBatchSize;
       window_start_ = now;
       window_packet_count_ = 0;
     }
     last_read_time_ = now;
   }
 
+  /// Records traffic for which a millisecond matters.
+  void handle_urgent_traffic(TimePoint now) { urgency_end_time_ = now + kUrgencyDuration; }
+
   [[nodiscard]] bool is_ticking() const { return is_ticking_; }
+  [[nodiscard]] TickMode get_mode() const {
+    if (!is_ticking_) {
+      return TickMode::none;
+    }
+    return last_read_time_ < urgency_end_time_ ? TickMode::prompt : TickMode::relaxed;
+  }
+  /// Returns the longest time that a packet should wait for its read.
+  [[nodiscard]] Duration get_interval() const {
+    return get_mode() != TickMode::relaxed
+               ? kTickInterval
+               : std::clamp(batch_interval_, kTickInterval, kMaxTickInterval);
+  }
   [[nodiscard]] TimePoint get_next_tick() const {
-    return is_ticking_ ? last_read_time_ + kTickInterval : kNever;
+    return is_ticking_ ? last_read_time_ + get_interval() : kNever;
   }
 
  private:
   static constexpr Duration kWindow = std::chrono::milliseconds{20};
   static constexpr std::size_t kStartPacketsPerTick = 2;
   static constexpr std::size_t kStopPacketsPerTick = 1;
+  /// More packets per tick than this save no further CPU time.
+  static constexpr int kBatchSize = 128;
 
   TimePoint window_start_;
   TimePoint last_read_time_;
+  TimePoint urgency_end_time_ = TimePoint::min();
+  Duration batch_interval_{};  ///< In which kBatchSize packets arrive.
   std::size_t window_packet_count_ = 0;
   bool is_ticking_ = false;
 };

@@ -139,6 +139,11 @@ class UdpPort final : public ApplicationPort {
 
   void flush() override {
     flush_batch();
+    if (worker_.ports.is_ticking() && tick_time_ != kNever) {
+      if (const TimePoint now = host_->get_time(); now >= tick_time_) {
+        handle_tick(now);
+      }
+    }
     update_timer();
   }
 
@@ -341,7 +346,8 @@ class UdpPort final : public ApplicationPort {
     if (tick_time_ == kNever && !worker_.active_egresses.empty()) {
       tick_time_ = host_->get_time() + kTickInterval;
     }
-    TimePoint expiry = std::min(maintenance_time_, tick_time_);
+    TimePoint expiry =
+        std::min(maintenance_time_, worker_.ports.is_ticking() ? kNever : tick_time_);
     for (const UdpChannel* channel : ingress_channels_) {
       expiry = std::min(expiry, channel->get_bursts().get_completion_time());
     }

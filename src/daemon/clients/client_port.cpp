@@ -20,6 +20,11 @@ namespace {
 constexpr Duration kSessionPollInterval = std::chrono::milliseconds{4};
 /// On a gateway, each worker would otherwise wake each client at every pass of its event loop.
 constexpr Duration kGatewayWriteInterval = std::chrono::milliseconds{2};
+/// Waking a client costs as much as several datagrams. Without urgent traffic, a busy gateway
+/// therefore collects its output for this long, or up to this many bytes
+/// (journal/shared-threads.md).
+constexpr Duration kRelaxedWriteInterval = std::chrono::milliseconds{8};
+constexpr std::size_t kFullBatchSize = std::size_t{64} << 10U;
 
 class ClientPort final : public ApplicationPort {
  public:
@@ -150,13 +155,29 @@ class ClientPort final : public ApplicationPort {
     bool is_waiting = false;
     for (auto entry = sessions_.begin(); entry != sessions_.end();) {
       ClientSession& session = entry->second;
-      session.flush(now);
-      is_waiting |= session.is_waiting();
+      if (!ports_.is_ticking() || session.is_write_urgent()) {
+        session.flush(now);
+      }
+      is_waiting |= !ports_.is_ticking() && session.is_waiting();
       entry = session.has_ended() ? sessions_.erase(entry) : std::next(entry);
     }
     if (timer_state_ == TimerState::expired || (is_waiting && timer_state_ == TimerState::idle)) {
       timer_.set_expiry(now, is_waiting ? now + kSessionPollInterval : kNever);
       timer_state_ = is_waiting ? TimerState::armed : TimerState::idle;
+    }
+  }
+
+  void list_deferred_writes(TimePoint now, std::vector<DeferredWrite*>& writes) override {
+    const bool is_relaxed = ports_.get_tick_mode() == endpoint::TickMode::relaxed;
+    const bool is_batch_complete = !is_relaxed || now >= context_.batch_end_time;
+    if (is_batch_complete) {
+      context_.batch_end_time = is_relaxed ? get_next_multiple(now, kRelaxedWriteInterval) : now;
+    }
+    for (auto& [client, session] : sessions_) {
+      if (session.is_write_due(now) && session.is_waiting() &&
+          (is_batch_complete || session.get_stream().get_backlog_size() >= kFullBatchSize)) {
+        writes.push_back(&session);
+      }
     }
   }
 

@@ -100,7 +100,8 @@ void ClientSession::write_delivery(const Delivery& delivery) {
                          delivery.deadline,
                          delivery.payload});
   if (delivery.priority == Priority::high ||
-      delivery.deadline < write_due_time_ + kMinRemainingLifetime) {
+      delivery.deadline <
+          std::max(write_due_time_, context_.batch_end_time) + kMinRemainingLifetime) {
     write_due_time_ = kDistantPast;
   }
 }
@@ -146,7 +147,7 @@ void ClientSession::withdraw_confirmed_copies(const std::set<PeerId>& peers) {
 }
 
 void ClientSession::flush(TimePoint now) {
-  if (now < write_due_time_) {
+  if (!is_write_due(now)) {
     return;
   }
   const bool has_output = stream_.get_backlog_size() > 0;
@@ -169,7 +170,10 @@ void ClientSession::flush(TimePoint now) {
   if (is_suspended()) {
     write_due_time_ = now + kSuspendedWriteInterval;
   } else if (has_output) {
-    write_due_time_ = now + context_.write_interval;
+    const Duration interval = context_.write_interval;
+    write_due_time_ = interval == 0s ? now : get_next_multiple(now, interval);
+  } else {
+    write_due_time_ = now;
   }
 }
 

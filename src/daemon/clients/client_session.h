@@ -18,11 +18,19 @@ namespace mpdgram::daemon {
 /// For each connection, the sequence number after its latest delivery or gap.
 using ConnectionPositions = absl::flat_hash_map<std::pair<PeerId, Epoch>, SequenceNumber>;
 
+/// Returns the end of the interval that contains `time`, which is the same for all workers.
+[[nodiscard]] constexpr TimePoint get_next_multiple(TimePoint time, Duration interval) {
+  return time + interval - time.time_since_epoch() % interval;
+}
+
 /// What the sessions of one worker share. It outlives them.
 struct SessionContext {
   PortSet& ports;
-  /// The least time between two writes to a client, unless a message is urgent.
+  /// A client gets one write in each interval of this length, unless a message is urgent. The
+  /// intervals are the same for all workers.
   Duration write_interval{};
+  /// Until when small amounts of output wait for more, or the time of the latest tick.
+  TimePoint batch_end_time = kDistantPast;
   std::size_t session_count = 0;
   /// Increases whenever a session's peers, channels or suspension change.
   std::uint64_t routing_version = 1;
@@ -32,14 +40,14 @@ struct SessionContext {
 /// What one worker sends to one local client. It never waits for the client. One that falls behind
 /// is suspended: it costs no work per datagram, and gets one gap per connection when it reads
 /// again.
-class ClientSession {
+class ClientSession final : public DeferredWrite {
  public:
   ClientSession(ClientLink link, ipc::ClaimTable claims, SessionContext& context,
                 io::PollerRegistration registration = {},
                 ipc::TransmissionTable transmissions = {});
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
-  ~ClientSession();
+  ~ClientSession() override;
 
   [[nodiscard]] ipc::MessageStream& get_stream() { return stream_; }
   [[nodiscard]] ipc::TransmissionTable& get_transmissions() { return transmissions_; }
@@ -78,7 +86,10 @@ class ClientSession {
   void withdraw_confirmed_copies(const std::set<PeerId>& peers);
   /// If a write is due, sends what was written, and settles the datagrams that the client has taken
   /// or has missed.
-  void flush(TimePoint now);
+  void flush(TimePoint now) override;
+  [[nodiscard]] const void* get_reader() const override { return record_.get(); }
+  [[nodiscard]] bool is_write_due(TimePoint now) const { return now >= write_due_time_; }
+  [[nodiscard]] bool is_write_urgent() const { return write_due_time_ == kDistantPast; }
 
  private:
   struct OpenClaim {

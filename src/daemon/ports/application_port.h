@@ -6,6 +6,7 @@
 #include "base/channel_set.h"
 #include "base/transmission.h"
 #include "daemon/ports/channel_counters.h"
+#include "daemon/ports/deferred_write.h"
 #include "daemon/ports/delivery.h"
 
 namespace mpdgram::daemon {
@@ -47,6 +48,9 @@ class ApplicationPort {
   virtual void withdraw_confirmed_copies(const std::set<PeerId>& /*peers*/) {}
   /// Ends a run of write_delivery and handle_event calls.
   virtual void flush() = 0;
+  /// While PortSet::is_ticking, appends what flush has left. The results stay valid until the
+  /// port's next call.
+  virtual void list_deferred_writes(TimePoint /*now*/, std::vector<DeferredWrite*>& /*writes*/) {}
   /// Releases the resources of a peer that is no longer connected. It may connect again.
   virtual void remove_peer(PeerId peer) = 0;
   virtual void append_clients(std::vector<ClientSnapshot>& /*clients*/) const {}

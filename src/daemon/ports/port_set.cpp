@@ -128,6 +128,12 @@ void PortSet::flush() {
   }
 }
 
+void PortSet::list_deferred_writes(TimePoint now, std::vector<DeferredWrite*>& writes) {
+  for (const auto& port : ports_) {
+    port->list_deferred_writes(now, writes);
+  }
+}
+
 ChannelCounters PortSet::remove_peer(PeerId peer) {
   for (const auto& port : ports_) {
     port->remove_peer(peer);

@@ -5,6 +5,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "core/endpoint/tick_policy.h"
 #include "daemon/ports/application_port.h"
 #include "daemon/ports/channel_counters.h"
 #include "runtime/io/poller.h"
@@ -45,6 +46,10 @@ class PortSet {
   SendId record_transmission(SendToken token, const DatagramPosition& position, SendId send_id = 0);
   /// Must follow each run of write_delivery and handle_event calls.
   void flush();
+  /// Unless `mode` is `none`, the service calls flush and list_deferred_writes at least every few
+  /// milliseconds, so that the ports need no timers for their periodic work. flush must follow.
+  void set_tick_mode(endpoint::TickMode mode) { tick_mode_ = mode; }
+  void list_deferred_writes(TimePoint now, std::vector<DeferredWrite*>& writes);
   /// Returns the peer's final counters.
   ChannelCounters remove_peer(PeerId peer);
   /// Counts `batch` as dropped because of the robot's lease. Returns a result for a PeerSender.
@@ -53,6 +58,8 @@ class PortSet {
   [[nodiscard]] std::vector<ClientSnapshot> list_clients() const;
 
   // Called by the ports.
+  [[nodiscard]] endpoint::TickMode get_tick_mode() const { return tick_mode_; }
+  [[nodiscard]] bool is_ticking() const { return tick_mode_ != endpoint::TickMode::none; }
   [[nodiscard]] bool has_single_peer() const { return mode_ != Peers::many; }
   [[nodiscard]] SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options);
   [[nodiscard]] SendRate get_send_rate(PeerId peer) const { return sender_.get_send_rate(peer); }
@@ -81,6 +88,7 @@ class PortSet {
   PeerSender& sender_;
   io::Poller& poller_;
   Peers mode_;
+  endpoint::TickMode tick_mode_ = endpoint::TickMode::none;
   PeerId selected_peer_ = kOnlyPeer;
   Epoch selected_epoch_ = 0;  ///< Of its connection, or 0.
   std::string selected_name_;

@@ -176,8 +176,12 @@ Result<void> run_gateway(const GatewayServiceConfig& config) {
         auto peers = gateway::PeerDirectory{}.replace_peers(config.endpoint.robots);
         return check_all(peers, reserve_descriptors(config, config.endpoint.robots))
             .and_then([&] {
+              std::vector<driver::ThreadLink*> links;
+              while (links.size() < config.worker_count) {
+                links.push_back(&supervisor.get_worker(links.size()).get_link());
+              }
               return api::open_socket_gateways(config.endpoint, config.worker_count, io::Clock{},
-                                               *peers);
+                                               *peers, links);
             })
             .and_then([&](auto gateways) {
               return GatewayDaemon{config, std::move(*peers), std::move(supervisor)}.run_workers(

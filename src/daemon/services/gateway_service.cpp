@@ -51,7 +51,7 @@ std::span<const gateway::PeerChange> GatewayService::change_peers(
     const gateway::SharedPeerDirectory& directory, std::span<const gateway::PeerChange> changes) {
   const auto slice = changes.first(std::min(changes.size(), kPeersPerSlice));
   gateway_->change_peers(directory, slice);
-  handle_readable(kGatewayToken);
+  process_gateway();
   for (const gateway::PeerChange& change : slice) {
     // A name with a new key is a new peer, which needs the ports of the old one at once.
     const std::string name = get_qualified_name(directory->get_peer(change.peer));
@@ -72,17 +72,26 @@ std::span<const gateway::PeerChange> GatewayService::change_peers(
   return changes.subspan(slice.size());
 }
 
+void GatewayService::poll_endpoint(endpoint::TickMode tick_mode) {
+  ports_.set_tick_mode(tick_mode);
+  process_gateway();
+}
+
+void GatewayService::process_gateway() {
+  readable_peers_.clear();
+  process_endpoint(
+      *gateway_, [this](const Delivery& delivery) { handle_delivery(delivery); },
+      [this](const Event& event) { handle_event(event); });
+  relay_.send_notices();
+  if (const std::set<PeerId> robots = gateway_->take_waiting_robots(); !robots.empty()) {
+    ports_.withdraw_confirmed_copies(robots);
+  }
+  ports_.flush();
+}
+
 void GatewayService::handle_readable(std::uint64_t token) {
   if (token == kGatewayToken) {
-    readable_peers_.clear();
-    process_endpoint(
-        *gateway_, [this](const Delivery& delivery) { handle_delivery(delivery); },
-        [this](const Event& event) { handle_event(event); });
-    relay_.send_notices();
-    if (const std::set<PeerId> robots = gateway_->take_waiting_robots(); !robots.empty()) {
-      ports_.withdraw_confirmed_copies(robots);
-    }
-    ports_.flush();
+    process_gateway();
   } else if (token == kMailboxToken) {
     relay_.handle_messages(bus_.get_own_mailbox().take_messages());
   } else {
@@ -158,7 +167,7 @@ bool GatewayService::sample_links() {
 
 void GatewayService::close() {
   gateway_->close();
-  handle_readable(kGatewayToken);
+  process_gateway();
 }
 
 void GatewayService::handle_delivery(const Delivery& delivery) {

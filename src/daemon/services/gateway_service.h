@@ -44,6 +44,10 @@ class GatewayService final : public Service, public PeerSender {
   void set_gateway_list(const membership::SignedList& list);
 
   void handle_readable(std::uint64_t token) override;
+  void poll_endpoint(endpoint::TickMode tick_mode) override;
+  void list_deferred_writes(TimePoint now, std::vector<DeferredWrite*>& writes) override {
+    ports_.list_deferred_writes(now, writes);
+  }
   void handle_tick(TimePoint now) override;
   std::optional<Snapshot> poll_snapshot(TimePoint now) override;
   void close() override;
@@ -64,6 +68,7 @@ class GatewayService final : public Service, public PeerSender {
 
   using SessionOrder = std::set<std::pair<std::string, PeerId>>;
 
+  void process_gateway();
   /// These add one slice to `snapshot_`, and return true if it was the last of its kind.
   bool sample_peers(TimePoint now);
   bool sample_links();

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
-#include <thread>
 
 #include "base/error.h"
 #include "daemon/common/logging.h"
 #include "daemon/services/snapshot_collector.h"
+#include "daemon/services/worker_pool.h"
 #include "daemon/status/metrics.h"
 #include "daemon/status/metrics_server.h"
 #include "daemon/status/status_json.h"
@@ -136,17 +136,11 @@ Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
               to_string(options.identity.public_key));
 
   std::atomic<std::size_t> running_count = workers_.size();
-  std::vector<std::jthread> threads;
-  threads.reserve(workers_.size());
-  for (const auto& worker : workers_) {
-    threads.emplace_back([&](const std::stop_token& stop_token) {
-      worker->run_loop(stop_token, [&] {
-        if (--running_count == 0) {
-          exit_notifier_.notify();
-        }
-      });
-    });
-  }
+  const WorkerPool pool{workers_, [&] {
+                          if (--running_count == 0) {
+                            exit_notifier_.notify();
+                          }
+                        }};
 
   TimePoint maintenance_time = io::read_host_time();
   TimePoint snapshot_time = maintenance_time + SnapshotHistory::kBaselineInterval;

@@ -44,7 +44,7 @@ class Supervisor {
 
   [[nodiscard]] Worker& get_worker(std::size_t index) { return *workers_[index]; }
 
-  /// Runs every worker on its own thread until all services are closed. The first SIGTERM or SIGINT
+  /// Runs the workers on a WorkerPool until all services are closed. The first SIGTERM or SIGINT
   /// closes the services, and a second one returns at once.
   [[nodiscard]] Result<void> run_workers(const SupervisorOptions& options);
 

@@ -33,21 +33,19 @@ Snapshot Worker::take_first_snapshot() {
   return service_->poll_snapshot(io::read_host_time()).value();
 }
 
-void Worker::run_loop(const std::stop_token& stop_token, Task handle_closed) {
-  const std::stop_callback interrupt_wait{stop_token, [this] { post_task([] {}); }};
+void Worker::start(Task handle_closed) {
+  handle_closed_ = std::move(handle_closed);
   handle_tick();
-  while (!stop_token.stop_requested()) {
-    handle_events();
-    if (handle_closed && service_->is_closed()) {
-      std::exchange(handle_closed, nullptr)();
-    }
-  }
+}
+
+bool Worker::wait_for_events(Duration timeout) {
+  tokens_ = poller_.wait_for_events(timeout);
+  return !tokens_.empty();
 }
 
 void Worker::handle_events() {
   bool is_tick_due = false;
-  for (const std::uint64_t token :
-       poller_.wait_for_events(tasks_.empty() ? io::kNoTimeout : Duration::zero())) {
+  for (const std::uint64_t token : std::exchange(tokens_, {})) {
     if (token == kTimerToken) {
       is_tick_due = true;
     } else if (token == kTaskToken) {
@@ -59,8 +57,26 @@ void Worker::handle_events() {
   if (is_tick_due) {
     handle_tick();
   }
-  if (!tasks_.empty() && tasks_.front()()) {
+  check_closed();
+}
+
+void Worker::poll_endpoint(endpoint::TickMode tick_mode) {
+  link_.tick_mode = tick_mode;
+  link_.has_work = false;
+  service_->poll_endpoint(tick_mode);
+  check_closed();
+}
+
+void Worker::run_task_slice() {
+  if (tasks_.front()()) {
     tasks_.pop_front();
+  }
+  check_closed();
+}
+
+void Worker::check_closed() {
+  if (handle_closed_ && service_->is_closed()) {
+    std::exchange(handle_closed_, nullptr)();
   }
 }
 
@@ -82,7 +98,8 @@ std::future<Snapshot> Worker::request_snapshot() {
     std::optional<Snapshot> snapshot = service_->poll_snapshot(io::read_host_time());
     const bool is_complete = snapshot.has_value();
     if (is_complete) {
-      snapshot->cpu_time = io::read_system_clock(CLOCK_THREAD_CPUTIME_ID);
+      snapshot->cpu_time = link_.read_cpu_time();
+      snapshot->thread = std::this_thread::get_id();
       promise->set_value(std::move(*snapshot));
     }
     return is_complete;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/datagram_counters.h"
@@ -85,7 +86,8 @@ struct Snapshot {
   std::vector<ClientSnapshot> clients;  ///< Every worker has all of them.
   std::deque<LinkUsage> link_usage;     ///< A deque grows without moving its elements.
   ArrivalCounters arrivals;
-  Duration cpu_time{};                ///< Of the worker's thread.
+  Duration cpu_time{};                ///< Of the worker, on all threads.
+  std::thread::id thread;             ///< The one that ran the worker.
   std::vector<RobotSnapshot> robots;  ///< Only on an operator.
   // Only on a gateway:
   RobotCounters robot_totals;

@@ -193,6 +193,7 @@ std::string format_status_json(const StatusReport& report) {
                 {"version", format_version(get_software_version())},
                 {"uptime_s", report.uptime / 1s},
                 {"workers", report.worker_count},
+                {"active_threads", report.active_thread_count},
                 {"problems", report.problems},
                 {"gateway_list", convert_membership(report)},
                 {"log",

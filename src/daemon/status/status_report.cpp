@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
@@ -280,7 +281,9 @@ StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
                       .file_errors = file_errors,
                       .gateway = gateway};
   Statistics baseline_totals;
+  std::set<std::thread::id> threads;
   for (const SnapshotWindow& window : windows) {
+    threads.insert(window.latest->thread);
     report.snapshot_age = std::max(report.snapshot_age, now - window.latest->time);
     add_totals(report.totals, window.latest->totals);
     add_totals(baseline_totals, window.baseline->totals);
@@ -290,6 +293,7 @@ StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
     report.clients = window.latest->clients;
     report.snapshots.push_back(window.latest);
   }
+  report.active_thread_count = threads.size();
   std::ranges::sort(report.peers, {}, [](const PeerReport& peer) {
     const double miss_ratio = peer.health == Health::degraded ? get_miss_ratio(peer) : 0;
     return std::tuple{peer.health, -miss_ratio, std::string_view{peer.snapshot->name}};

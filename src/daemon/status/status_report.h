@@ -63,7 +63,8 @@ struct StatusReport {
   TimePoint time;
   Duration uptime{};
   std::size_t worker_count = 0;
-  Duration snapshot_age{};  ///< Of the worker that published least recently.
+  std::size_t active_thread_count = 0;  ///< Of the threads that run those workers.
+  Duration snapshot_age{};              ///< Of the worker that published least recently.
   FileErrors file_errors;
   Statistics totals;
   ChannelCounters channel_totals;

@@ -21,6 +21,8 @@ class Driver {
   virtual void process() = 0;
   /// Passes the core what it should know at `now` before it admits a batch.
   virtual void prepare_send(TimePoint /*now*/) {}
+  /// Reports a datagram, in either direction, that should not have waited for a long tick.
+  virtual void handle_urgent_traffic() {}
   /// Takes the core's packets and log batches, and arms the timer. Called after application input.
   virtual void flush() = 0;
 

@@ -82,30 +82,29 @@ Result<void> SocketDriver::add_extra_descriptor(int descriptor) {
 void SocketDriver::process() {
   // Precedes the poll, so that this pass reads every packet that has arrived by then.
   const TimePoint start_time = get_time();
-  bool has_log_commits = false;
   bool has_extra_input = false;
-  for (const std::uint64_t token : resources_.poller.wait_for_events(Duration::zero())) {
-    has_timer_expired_ |= token == kTimerToken;
-    has_log_commits |= token == kLogToken;
-    has_extra_input |= token == kExtraToken;
-    if (token < kTimerToken) {
-      sockets_.mark_readable(static_cast<PathId>(token));
+  if (is_polled_by_thread()) {
+    sockets_.set_wakeups_enabled(false);
+  } else {
+    for (const std::uint64_t token : resources_.poller.wait_for_events(Duration::zero())) {
+      has_timer_expired_ |= token == kTimerToken;
+      has_extra_input |= token == kExtraToken;
+      if (token < kTimerToken) {
+        sockets_.mark_readable(static_cast<PathId>(token));
+      }
     }
   }
 
   read_wall_clock(start_time);
-  sockets_.receive_packets(*core_, options_.max_packets_per_pass);
+  update_ticks(start_time, sockets_.receive_packets(*core_, options_.max_packets_per_pass));
 
   const TimePoint now = get_time();
   core_->get_load_monitor().finish_read(start_time, now, sockets_.has_backlog(), [this] {
-    return endpoint::HostCounters{io::read_system_clock(CLOCK_THREAD_CPUTIME_ID),
-                                  sockets_.count_receive_drops(), options_.cpu_quota};
+    return endpoint::HostCounters{link_.read_cpu_time(), sockets_.count_receive_drops(),
+                                  options_.cpu_quota};
   });
-  sockets_.set_wakeups_enabled(get_next_timeout() == kNever);
-  if (has_log_commits) {
-    while (const auto commit = resources_.log_writer->poll_commit()) {
-      core_->handle_log_commit(now, commit->batch_id, commit->is_durable);
-    }
+  while (const auto commit = resources_.log_writer->poll_commit()) {
+    core_->handle_log_commit(now, commit->batch_id, commit->is_durable);
   }
   process_extra_inputs(now, has_extra_input);
   if (core_->get_next_timeout() <= now) {
@@ -113,6 +112,18 @@ void SocketDriver::process() {
   }
   is_close_processed_ = core_->is_closed();
   flush();
+}
+
+void SocketDriver::update_ticks(TimePoint start_time, std::size_t packet_count) {
+  link_.packet_count += packet_count;
+  link_.has_urgent_traffic |= core_->get_load_monitor().needs_prompt_reads();
+  if (&link_ == &own_link_) {
+    if (std::exchange(link_.has_urgent_traffic, false)) {
+      ticks_.handle_urgent_traffic(start_time);
+    }
+    ticks_.handle_read(start_time, std::exchange(link_.packet_count, 0));
+  }
+  sockets_.set_wakeups_enabled(!ticks_.is_ticking() && !is_polled_by_thread());
 }
 
 void SocketDriver::flush() {
@@ -139,23 +150,34 @@ void SocketDriver::submit_log_batches(TimePoint now) {
 void SocketDriver::update_descriptor() {
   const bool has_work = core_->has_application_output() || sockets_.has_backlog() ||
                         (!is_close_processed_ && core_->is_closed());
+  if (is_polled_by_thread()) {
+    link_.has_work = has_work;
+    set_work_notified(false);
+    set_timer(kNever);
+    return;
+  }
   if (has_work && has_timer_expired_) {
     return;  // The timer keeps the descriptor readable until it is armed again.
   }
+  set_work_notified(has_work);
+  if (sockets_.has_backlog()) {
+    return;  // The next process is due at once, and arms the timer.
+  }
+  // Under load the core's timers wait for the tick too.
+  set_timer(ticks_.is_ticking() ? ticks_.get_next_tick()
+                                : std::min(core_->get_next_timeout(), wall_clock_read_time_));
+}
+
+void SocketDriver::set_work_notified(bool has_work) {
   if (has_work && !is_work_notified_) {
     resources_.work_notifier.notify();
   } else if (!has_work && is_work_notified_) {
     resources_.work_notifier.clear();
   }
   is_work_notified_ = has_work;
-  if (sockets_.has_backlog()) {
-    return;  // The next process is due at once, and arms the timer.
-  }
+}
 
-  // Under load the core's timers wait for the tick too.
-  const TimePoint tick = get_next_timeout();
-  const TimePoint expiry =
-      tick != kNever ? tick : std::min(core_->get_next_timeout(), wall_clock_read_time_);
+void SocketDriver::set_timer(TimePoint expiry) {
   if (std::exchange(has_timer_expired_, false) || expiry != timer_expiry_) {
     resources_.timer.set_expiry(get_time(), expiry);
     timer_expiry_ = expiry;

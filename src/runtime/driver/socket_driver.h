@@ -3,9 +3,11 @@
 #include <memory>
 
 #include "base/random_source.h"
+#include "core/endpoint/tick_policy.h"
 #include "runtime/driver/driver.h"
 #include "runtime/driver/epoch_history_file.h"
 #include "runtime/driver/socket_table.h"
+#include "runtime/driver/thread_link.h"
 #include "runtime/io/event_sources.h"
 #include "runtime/log/log_writer.h"
 #include "runtime/log/state_lock.h"
@@ -51,6 +53,9 @@ struct DriverOptions {
   /// Bounds the reads of one process call, so that a flood cannot starve timers and the
   /// application.
   std::size_t max_packets_per_pass = 512;
+  /// If null, the driver decides on its ticks. Otherwise it must outlive the driver, which must
+  /// have no extra descriptor.
+  ThreadLink* thread_link = nullptr;
 };
 
 /// Drives a core over UDP sockets, the host's clock and a log on disk.
@@ -67,10 +72,9 @@ class SocketDriver : public Driver {
 
   [[nodiscard]] TimePoint get_time() const final { return options_.clock.get_time(); }
   [[nodiscard]] int get_descriptor() const final { return resources_.poller.get_descriptor(); }
-  [[nodiscard]] TimePoint get_next_timeout() const final {
-    return core_->get_load_monitor().get_next_tick();
-  }
+  [[nodiscard]] TimePoint get_next_timeout() const final { return ticks_.get_next_tick(); }
   void process() final;
+  void handle_urgent_traffic() final { link_.has_urgent_traffic = true; }
   void flush() final;
   void set_event_observer(const EventObserver& observer) final { event_observer_ = observer; }
   void complete_statistics(Statistics& statistics) const override;
@@ -84,13 +88,23 @@ class SocketDriver : public Driver {
  private:
   void submit_log_batches(TimePoint now);
   void read_wall_clock(TimePoint now);
+  void update_ticks(TimePoint start_time, std::size_t packet_count);
+  /// Returns true if the thread calls process without the descriptor becoming readable.
+  [[nodiscard]] bool is_polled_by_thread() const {
+    return link_.tick_mode != endpoint::TickMode::none;
+  }
   void update_descriptor();
+  void set_work_notified(bool has_work);
+  void set_timer(TimePoint expiry);
 
   DriverOptions options_;
   DriverResources resources_;
   std::unique_ptr<RandomSource> random_;
   std::unique_ptr<endpoint::EndpointCore> core_;
   SocketTable sockets_;
+  ThreadLink own_link_;
+  ThreadLink& link_ = options_.thread_link != nullptr ? *options_.thread_link : own_link_;
+  endpoint::TickPolicy ticks_{get_time()};  ///< Used only with `own_link_`.
   LogBatch log_batch_;
   EventObserver event_observer_;
   TimePoint timer_expiry_ = kNever;

@@ -199,7 +199,9 @@ void SocketTable::mark_readable(PathId path_id) {
 
 bool SocketTable::has_backlog() const { return std::ranges::any_of(entries_, &Entry::is_readable); }
 
-void SocketTable::receive_packets(endpoint::EndpointCore& core, std::size_t max_packet_count) {
+std::size_t SocketTable::receive_packets(endpoint::EndpointCore& core,
+                                         std::size_t max_packet_count) {
+  std::size_t total_count = 0;
   for (Entry& entry : entries_) {
     entry.is_readable |= !entry.is_polled;
     std::size_t packet_count = 0;
@@ -209,7 +211,9 @@ void SocketTable::receive_packets(endpoint::EndpointCore& core, std::size_t max_
     if (entry.is_replaceable && !entry.is_readable) {
       replace_socket(entry);
     }
+    total_count += packet_count;
   }
+  return total_count;
 }
 
 void SocketTable::replace_socket(Entry& entry) {

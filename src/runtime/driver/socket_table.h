@@ -62,8 +62,9 @@ class SocketTable {
 
   /// Notes that the poller reported a socket of `path_id`.
   void mark_readable(PathId path_id);
-  /// Passes waiting packets to `core`, until a socket has yielded `max_packet_count`.
-  void receive_packets(endpoint::EndpointCore& core, std::size_t max_packet_count);
+  /// Passes waiting packets to `core`, until a socket has yielded `max_packet_count`. Returns
+  /// how many it has read.
+  std::size_t receive_packets(endpoint::EndpointCore& core, std::size_t max_packet_count);
   /// Returns true if receive_packets stopped at its bound.
   [[nodiscard]] bool has_backlog() const;
   /// Sends all the packets that `core` has.

@@ -1,6 +1,5 @@
 #include "runtime/io/poller.h"
 
-#include <poll.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -11,8 +10,13 @@ namespace mpdgram::io {
 
 bool wait_until_readable(int descriptor, Duration timeout) {
   pollfd request{.fd = descriptor, .events = POLLIN};
+  return wait_until_readable({&request, 1}, timeout);
+}
+
+bool wait_until_readable(std::span<pollfd> requests, Duration timeout) {
   const timespec limit = to_timespec(std::max(timeout, Duration::zero()));
-  return ppoll(&request, 1, timeout == kNoTimeout ? nullptr : &limit, nullptr) > 0;
+  return ppoll(requests.data(), requests.size(), timeout == kNoTimeout ? nullptr : &limit,
+               nullptr) > 0;
 }
 
 PollerRegistration::~PollerRegistration() {

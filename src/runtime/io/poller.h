@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include <array>
 #include <cstdint>
 #include <span>
@@ -22,6 +24,8 @@ inline constexpr Duration kNoTimeout = Duration::max();
 
 /// Returns true if `descriptor` becomes readable within `timeout`.
 bool wait_until_readable(int descriptor, Duration timeout);
+/// The same for any of `requests`, whose `revents` it sets.
+bool wait_until_readable(std::span<pollfd> requests, Duration timeout);
 
 /// Removes a descriptor from its Poller on destruction, which must precede that of both. Closing a
 /// descriptor does not remove it while anything else refers to its file, such as a reader of /proc.

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/endpoint/tick_policy.h"
+#include "daemon/services/worker.h"
+
+namespace mpdgram::daemon {
+
+/// The event loop of one packet thread. It runs the thread's workers in rounds, with one tick for
+/// all of them, and measures what WorkerPlacement needs.
+class WorkerGroup {
+ public:
+  /// A round may use this much more CPU time than a tick lasts.
+  static constexpr Duration kMaxRoundExcess = std::chrono::microseconds{500};
+  static constexpr Duration kLoadInterval = std::chrono::milliseconds{20};
+
+  struct Load {
+    /// True if the workers have delayed each other. The other members are then empty.
+    bool has_overrun = false;
+    Duration duration{};
+    double busy_ratio = 0;  ///< The share of `duration` in which the thread did not wait for input.
+    std::vector<double> worker_loads;  ///< In cores, in the order of the workers.
+  };
+
+  /// `workers` must not be empty when run_round is called.
+  void set_workers(std::span<Worker* const> workers);
+  /// Returns the workers, which another thread may then run.
+  std::vector<Worker*> release_workers();
+  /// Continues with the tick of `other`, whose load this group takes a part of.
+  void copy_ticks(const WorkerGroup& other) { ticks_ = other.ticks_; }
+
+  /// Waits for input or the tick, and runs each worker that has work. Returns a result after an
+  /// overrun, which may leave workers to the next round, and otherwise every kLoadInterval.
+  [[nodiscard]] std::optional<Load> run_round();
+
+ private:
+  struct Member {
+    Worker* worker = nullptr;
+    Duration interval_cpu_time{};  ///< Since `interval_start_`.
+  };
+
+  void wait_for_input();
+  /// Returns false after an overrun.
+  bool run_workers(bool is_tick);
+  [[nodiscard]] bool needs_poll(const Member& member) const;
+  /// Continues the round with `member`. Returns false after an overrun.
+  bool continue_round(Member& member);
+  void flush_deferred_writes();
+  void run_task_slice();
+  void update_ticks(TimePoint start_time, bool is_tick);
+  [[nodiscard]] Load finish_interval(TimePoint now);
+  /// Charges the thread's further CPU time to `member`, which may be null.
+  void switch_member(Member* member);
+
+  std::vector<Member> members_;
+  std::vector<pollfd> descriptors_;  ///< Of the members' pollers.
+  std::vector<DeferredWrite*> writes_;
+  endpoint::TickPolicy ticks_{io::read_host_time()};
+  Member* current_member_ = nullptr;
+  Duration switch_cpu_time_{};            ///< Of the thread, when `current_member_` was set.
+  std::optional<Duration> max_cpu_time_;  ///< The value at which the current round overruns.
+  std::size_t round_count_ = 0;
+  TimePoint interval_start_;
+  Duration busy_time_{};  ///< Since `interval_start_`.
+};
+
+}  // namespace mpdgram::daemon

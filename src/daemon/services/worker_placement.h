@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "mpdgram/clock.h"
+
+namespace mpdgram::daemon {
+
+/// Decides which thread runs which workers: as few threads as the load needs, because each one
+/// pays for its own wake-ups and cold caches (journal/shared-threads.md).
+///
+/// There are as many threads as workers. A decision only ever takes workers from the thread that
+/// asks for it, so that no worker moves while it runs. Not thread-safe.
+class WorkerPlacement {
+ public:
+  /// Two threads merge while their loads add up to less than this share of the time.
+  static constexpr double kMaxMergedLoad = 0.65;
+  /// A thread with a greater load must split.
+  static constexpr double kMaxLoad = 0.85;
+  /// The threads of a split do not merge for this long. So, even if each merge fails, under 1% of
+  /// the ticks are late.
+  static constexpr Duration kMinSplitDuration = std::chrono::milliseconds{200};
+
+  /// Thread 0 starts with all workers.
+  explicit WorkerPlacement(std::size_t worker_count);
+
+  /// Returns the indices of the workers of `thread`, in ascending order.
+  [[nodiscard]] std::span<const std::size_t> get_workers(std::size_t thread) const {
+    return threads_[thread].workers;
+  }
+  /// Records the share of a core that `worker` has recently used.
+  void set_worker_load(std::size_t worker, double load) { worker_loads_[worker] = load; }
+
+  // These return the thread that gets workers from `thread`, if there is one.
+
+  /// Moves about half of the load to a thread without workers, unless `thread` has only one.
+  [[nodiscard]] std::optional<std::size_t> split_thread(TimePoint now, std::size_t thread);
+  /// Records that `thread` did not wait for the share `load` of the latest `duration`.
+  [[nodiscard]] std::optional<std::size_t> report_load(TimePoint now, std::size_t thread,
+                                                       Duration duration, double load);
+
+ private:
+  struct Thread {
+    std::vector<std::size_t> workers;
+    double load = 0;                          ///< Smoothed.
+    TimePoint merge_time = TimePoint::min();  ///< The earliest.
+    TimePoint report_time = TimePoint::min();
+  };
+
+  [[nodiscard]] std::optional<std::size_t> merge_thread(TimePoint now, std::size_t thread);
+
+  std::vector<Thread> threads_;
+  std::vector<double> worker_loads_;
+};
+
+}  // namespace mpdgram::daemon

@@ -1,0 +1,86 @@
+#include "daemon/services/worker_pool.h"
+
+namespace mpdgram::daemon {
+
+WorkerPool::WorkerPool(std::span<const std::unique_ptr<Worker>> workers,
+                       const Worker::Task& handle_closed)
+    : workers_(workers), slots_(workers.size()), placement_(workers.size()) {
+  for (const auto& worker : workers) {
+    worker->start(handle_closed);
+  }
+  while (threads_.size() < workers.size()) {
+    threads_.emplace_back([this, thread = threads_.size()] { run_thread(thread); });
+  }
+}
+
+WorkerPool::~WorkerPool() {
+  const std::scoped_lock lock{mutex_};
+  is_stopping_ = true;
+  for (Slot& slot : slots_) {
+    slot.is_outdated = true;
+    slot.wakeup.notify_one();
+  }
+  for (const auto& worker : workers_) {
+    worker->post_task([] {});
+  }
+}
+
+void WorkerPool::run_thread(std::size_t thread) {
+  Slot& slot = slots_[thread];
+  while (!slot.is_outdated || update_group(thread)) {
+    if (const auto load = slot.group.run_round()) {
+      update_placement(thread, *load);
+    }
+  }
+}
+
+bool WorkerPool::update_group(std::size_t thread) {
+  Slot& slot = slots_[thread];
+  std::unique_lock lock{mutex_};
+  slot.wakeup.wait(lock, [&] { return is_stopping_ || !placement_.get_workers(thread).empty(); });
+  slot.is_outdated = false;
+  std::vector<Worker*> workers;
+  for (const std::size_t index : placement_.get_workers(thread)) {
+    workers.push_back(workers_[index].get());
+  }
+  slot.group.set_workers(workers);
+  return !is_stopping_;
+}
+
+void WorkerPool::update_placement(std::size_t thread, const WorkerGroup::Load& load) {
+  Slot& slot = slots_[thread];
+  std::unique_lock lock{mutex_};
+  if (slot.is_outdated) {
+    return;  // `load` omits the workers that the thread has just been given.
+  }
+  const std::span<const std::size_t> indices = placement_.get_workers(thread);
+  for (std::size_t index = 0; index < load.worker_loads.size(); ++index) {
+    placement_.set_worker_load(indices[index], load.worker_loads[index]);
+  }
+  const TimePoint now = io::read_host_time();
+  const auto target = load.has_overrun
+                          ? placement_.split_thread(now, thread)
+                          : placement_.report_load(now, thread, load.duration, load.busy_ratio);
+  if (!target) {
+    return;
+  }
+  const bool is_split = !placement_.get_workers(thread).empty();
+  Slot& target_slot = slots_[*target];
+  slot.is_outdated = true;
+  target_slot.is_outdated = true;
+  const std::vector<Worker*> previous_workers = slot.group.release_workers();
+  if (is_split) {
+    target_slot.group.copy_ticks(slot.group);
+    lock.unlock();
+    target_slot.wakeup.notify_one();
+    return;
+  }
+  // The target waits for the descriptors of its previous workers.
+  for (const std::size_t index : placement_.get_workers(*target)) {
+    if (std::ranges::count(previous_workers, workers_[index].get()) == 0) {
+      workers_[index]->post_task([] {});
+    }
+  }
+}
+
+}  // namespace mpdgram::daemon

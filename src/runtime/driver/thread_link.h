@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+
+#include "core/endpoint/tick_policy.h"
+#include "runtime/io/clock.h"
+
+namespace mpdgram::driver {
+
+/// What a SocketDriver exchanges with a thread that may run other endpoints too. That thread, and
+/// not the driver, then decides on the ticks. Only the endpoint's current thread may access it.
+struct ThreadLink {
+  // Set by the thread.
+  /// Unless this is `none`, neither packets nor timeouts make the endpoint's descriptor readable,
+  /// and the thread calls process at each tick. It also calls process after each change of this
+  /// value.
+  endpoint::TickMode tick_mode = endpoint::TickMode::none;
+  /// The endpoint's CPU time less that of the thread, while the endpoint runs.
+  Duration cpu_time_offset{};
+
+  // Set by the driver. The thread resets the first two.
+  std::size_t packet_count = 0;
+  bool has_urgent_traffic = false;
+  bool has_work = false;  ///< Whether process is due before the next tick.
+
+  /// Returns the CPU time that the endpoint and its application have used, on all threads.
+  [[nodiscard]] Duration read_cpu_time() const {
+    return io::read_system_clock(CLOCK_THREAD_CPUTIME_ID) + cpu_time_offset;
+  }
+};
+
+}  // namespace mpdgram::driver

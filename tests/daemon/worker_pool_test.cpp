@@ -1,0 +1,149 @@
+// Workers with a service that only uses CPU time. The group's tests run on one thread, and count
+// CPU time, so that a stall of the host changes no result.
+
+#include "daemon/services/worker_pool.h"
+
+#include <set>
+
+#include <gmock/gmock.h>
+
+namespace mpdgram::daemon {
+namespace {
+
+using namespace std::chrono_literals;
+
+Duration read_thread_cpu_time() { return io::read_system_clock(CLOCK_THREAD_CPUTIME_ID); }
+
+class BusyService final : public Service {
+ public:
+  explicit BusyService(driver::ThreadLink& link) : link_(link) {}
+
+  void poll_endpoint(endpoint::TickMode /*tick_mode*/) override {
+    EXPECT_FALSE(is_running_.exchange(true, std::memory_order_relaxed));
+    const Duration cost = pass_cost;
+    for (const Duration end_time = read_thread_cpu_time() + cost;
+         read_thread_cpu_time() < end_time;) {
+    }
+    used_time += cost;
+    ++pass_count;
+    link_.has_work = cost > 0s;
+    is_running_.store(false, std::memory_order_relaxed);
+  }
+  void handle_readable(std::uint64_t /*token*/) override {}
+  void handle_tick(TimePoint /*now*/) override {}
+  std::optional<Snapshot> poll_snapshot(TimePoint /*now*/) override {
+    EXPECT_GE(link_.read_cpu_time(), used_time);
+    return Snapshot{};
+  }
+  void close() override { is_closed_ = true; }
+  [[nodiscard]] bool is_closed() const override { return is_closed_; }
+
+  /// While it is above zero, the endpoint has a backlog.
+  std::atomic<Duration> pass_cost = Duration::zero();
+  Duration used_time{};
+  int pass_count = 0;
+
+ private:
+  driver::ThreadLink& link_;
+  std::atomic<bool> is_running_ = false;
+  bool is_closed_ = false;
+};
+
+class WorkerThreadTest : public testing::Test {
+ protected:
+  WorkerThreadTest() {
+    while (workers.size() < 4) {
+      Worker& worker = *workers.emplace_back(Worker::open().value());
+      auto service = std::make_unique<BusyService>(worker.get_link());
+      services.push_back(service.get());
+      worker.set_service(std::move(service));
+      pointers.push_back(&worker);
+    }
+  }
+
+  void set_pass_cost(Duration cost) {
+    for (std::size_t index = 0; index < workers.size(); ++index) {
+      workers[index]->post_task([this, index, cost] {
+        services[index]->pass_cost = cost;
+        workers[index]->get_link().has_work = true;
+      });
+    }
+  }
+
+  /// Returns false if the workers are not on `expected_count` threads within 60 s.
+  bool wait_for_thread_count(std::size_t expected_count) {
+    for (const TimePoint deadline = io::read_host_time() + 60s; io::read_host_time() < deadline;) {
+      std::set<std::thread::id> threads;
+      for (const auto& worker : workers) {
+        threads.insert(worker->request_snapshot().get().thread);
+      }
+      if (threads.size() == expected_count) {
+        return true;
+      }
+      std::this_thread::sleep_for(5ms);
+    }
+    return false;
+  }
+
+  std::vector<std::unique_ptr<Worker>> workers;
+  std::vector<Worker*> pointers;
+  std::vector<BusyService*> services;
+  WorkerGroup group;
+};
+
+TEST_F(WorkerThreadTest, LongPassEndsTheRoundBeforeTheNextWorker) {
+  services[0]->pass_cost = 3ms;
+  group.set_workers(pointers);
+  const auto load = group.run_round();
+  EXPECT_TRUE(load && load->has_overrun);
+  EXPECT_EQ(services[1]->pass_count, 0);
+}
+
+TEST_F(WorkerThreadTest, LongPassOfTheLastWorkerIsAnOverrunToo) {
+  services.back()->pass_cost = 3ms;
+  group.set_workers(pointers);
+  const auto load = group.run_round();
+  EXPECT_TRUE(load && load->has_overrun);
+}
+
+TEST_F(WorkerThreadTest, SingleWorkerHasNoOverrun) {
+  services[0]->pass_cost = 3ms;
+  group.set_workers(std::span{pointers}.first(1));
+  EXPECT_FALSE(group.run_round().value_or(WorkerGroup::Load{}).has_overrun);
+}
+
+TEST_F(WorkerThreadTest, EachWorkerIsChargedOnlyItsOwnCpuTimeOnEveryThread) {
+  services[1]->pass_cost = 20ms;
+  Duration total_time{};
+  for (int count = 0; count < 3; ++count) {
+    std::jthread{[&] {
+      group.set_workers(pointers);
+      std::ignore = group.run_round();
+      group.release_workers();
+      total_time += read_thread_cpu_time();
+    }}.join();
+  }
+  Duration charged_time{};
+  for (const auto& worker : workers) {
+    charged_time += worker->get_link().cpu_time_offset;
+  }
+  EXPECT_GE(workers[1]->get_link().cpu_time_offset, 60ms);
+  EXPECT_LE(charged_time, total_time);
+}
+
+TEST_F(WorkerThreadTest, PoolSpreadsWorkersUnderLoadAndGathersThemAfterwards) {
+  std::atomic<std::size_t> closed_count = 0;
+  const WorkerPool pool{workers, [&] { ++closed_count; }};
+  for (int count = 0; count < 2; ++count) {
+    set_pass_cost(300us);
+    EXPECT_TRUE(wait_for_thread_count(4));
+    set_pass_cost(0s);
+    EXPECT_TRUE(wait_for_thread_count(1));
+  }
+  std::ranges::for_each(workers, &Worker::request_close);
+  EXPECT_TRUE(wait_for_thread_count(1));
+  EXPECT_EQ(closed_count, 4);
+}
+
+}  // namespace
+}  // namespace mpdgram::daemon
