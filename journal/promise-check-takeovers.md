@@ -35,7 +35,6 @@ A model that wrote none of the takeover found these on real daemons.
 The checker was wrong four times. It kept only the last of a command's rows, and so missed the second finding in one run. It expected a planned move's newer connection to be
 still open when a paused client read the reset. It took a backdated capture time for the time of a send. And it expected datagrams of observed robots on UDP channels, which belong to the driven robot.
 
-## Not merged
+## Afterwards
 
-[patches/promise-check-batches.patch](patches/promise-check-batches.patch) adds the rule that no datagram of the same priority comes inside a batch. It detects its mutation,
-and two runs with frequent moves had no violation. That was too few to put it into CI, whose verdict must not vary.
+Some of these decisions made the check weaker. [Restoring its strictness](promise-check-strictness.md) replaces them.

@@ -6,8 +6,9 @@ from dataclasses import dataclass, field
 
 from tools.promise_check import log_reader, records
 from tools.promise_check.history import History, Stream, is_operator
-from tools.promise_check.plan import (EXEMPT_CHANNEL, LEASED_ROBOT, MESSAGE_CHANNEL, NODES,
-                                      SUPERVISOR, SWITCHED_ROBOTS, ApplicationKind, Plan)
+from tools.promise_check.packet_matching import CONTROL_CHANNEL
+from tools.promise_check.plan import (CHANNELS, EXEMPT_CHANNEL, LEASED_ROBOT, MESSAGE_CHANNEL,
+                                      NODES, SUPERVISOR, SWITCHED_ROBOTS, ApplicationKind, Plan)
 
 # The phases start at 20 s (restarts), 40 s (crashes), 50 s (faults), 80 s (recovery) and 111 s.
 PLAN = Plan(seed=3, start_time=0.0, fault_phase_s=30.0)
@@ -94,8 +95,11 @@ class HistoryBuilder:
         transmitter, receiver = ((connection.robot, connection.gateway) if is_uplink
                                  else (connection.gateway, connection.robot))
         sequence, arrival_time = next(connection.sequences[is_uplink]), time + TRANSIT_S
+        header_size = 27 if is_operator(sender) else 9 if subscribers else 0
         history.packets.append(records.DataPacket(
-            connection.epoch, is_uplink, sequence, 0, size, False, None, True, time))
+            connection.epoch, is_uplink, sequence, 0, size + header_size, False, None, True, time,
+            connection.robot, CONTROL_CHANNEL if is_operator(sender) else channel,
+            CHANNELS[channel].lifetime_s))
         for node in receiver, *subscribers:
             position = (node, connection.robot, connection.epoch, sequence)
             if is_lost:
@@ -140,9 +144,9 @@ class HistoryBuilder:
             self.add_event(connection, node, "connected", start_time)
         for index, time in enumerate(list_times(start_time, end_time - 0.5, 10)):
             has_faults = time > PLAN.fault_start_time
-            self.add_datagram(connection, operator, time, COMMAND_CHANNEL,
+            self.add_datagram(connection, operator, time, COMMAND_CHANNEL, 100 + index % 9 * 70,
                               is_lost=has_faults and index == 3, is_acknowledged=index != 5)
-            self.add_datagram(connection, connection.robot, time, size=600 + index,
+            self.add_datagram(connection, connection.robot, time, size=600 + index % 9 * 40,
                               subscribers=[operator, *observers])
             if index == 20:
                 self.add_datagram(connection, connection.gateway, time + 0.05, EXEMPT_CHANNEL)

@@ -11,6 +11,7 @@ from sample_history import build_history
 from tools import promise_check
 from tools.promise_check.catalog import SAFETY_CHECKS, TIMING_CHECKS
 from tools.promise_check.delivery_checks import check_gaps_are_complete
+from tools.promise_check.packet_matching import CONTROL_CHANNEL
 from tools.promise_check.plan import ApplicationKind
 from tools.promise_check.report import ExitStatus, check_history
 
@@ -65,6 +66,8 @@ def test_unexercised_check_invalidates_only_a_run_with_timing_checks(history):
         delivery for delivery in history.deliveries
         if delivery.sender != "supervisor" or delivery.time < 102], command_entries={
             entry for entry in history.command_entries
-            if (entry.robot, entry.sequence) in history.commands_by_sequence})
+            if (entry.robot, entry.sequence) in history.commands_by_sequence}, packets=[
+                packet for packet in history.packets
+                if packet.channel != CONTROL_CHANNEL or not 102 < packet.time < 108])
     assert check_history(without_preemption, is_safety_only=True) == ExitStatus.PASSED
     assert check_history(without_preemption, is_safety_only=False) == ExitStatus.INVALID_RUN

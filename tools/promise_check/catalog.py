@@ -9,14 +9,14 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
-from . import (access_checks, control_checks, delivery_checks, move_checks, outcome_checks,
-               receipt_checks, relay_checks, timing_checks)
+from . import (access_checks, control_checks, delivery_checks, move_checks, numbering_checks,
+               outcome_checks, receipt_checks, relay_checks, timing_checks)
 from .history import History, is_observer, is_operator
 from .log_reader import DELIVERED, FORWARDED, RelayedDatagram
+from .packet_matching import MAX_COMMAND_HEADER_SIZE
 from .plan import LEASED_ROBOT, STOPPED_OBSERVER, SUPERVISOR, SWITCHED_ROBOTS
 
 Mutation = Callable[[History], History]
-MAX_LEASE_MESSAGE_SIZE = 500
 
 
 def repeat_record(list_name: str) -> Mutation:
@@ -67,6 +67,13 @@ def delay_resets(history: History) -> History:
 def corrupt_offers(history: History) -> History:
     return replace(history, offers=[
         offer._replace(checksum=offer.checksum ^ 1) for offer in history.offers])
+
+
+def interleave_batches(history: History) -> History:
+    """Let each datagram seem to continue a batch, and put another after it."""
+    return replace(history, deliveries=[
+        delivery._replace(batch_flags=[False, False], payload_id=payload_id)
+        for delivery in history.deliveries for payload_id in (delivery.payload_id, 0)])
 
 
 def move_robots_to_one_gateway(history: History) -> History:
@@ -121,8 +128,14 @@ def deny_relayed_datagrams(history: History) -> History:
     return replace(
         history, resolutions=dict.fromkeys(positions, "not_delivered"),
         relayed_datagrams={RelayedDatagram(stream.robot, stream.epoch, sequence)
-                           for stream, sequence in positions},
-        packets=[packet for packet in history.packets if packet.end > MAX_LEASE_MESSAGE_SIZE])
+                           for stream, sequence in positions})
+
+
+def shift_downlink_numbers(history: History) -> History:
+    """Let the leased robot's application see numbers that leave the connection's unused."""
+    return replace(history, deliveries=[
+        delivery._replace(sequence=delivery.sequence + 1) if delivery.node == LEASED_ROBOT
+        else delivery for delivery in history.deliveries])
 
 
 SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
@@ -139,6 +152,7 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
         change_field("deliveries", "epoch", lambda delivery: delivery.epoch - 1),
     delivery_checks.check_channel_order:
         change_field("deliveries", "payload_id", lambda delivery: delivery.payload_id - 20),
+    delivery_checks.check_batches_are_contiguous: interleave_batches,
     delivery_checks.check_deadline:
         change_field("deliveries", "earliest_time", lambda delivery: delivery.time + 0.02),
     delivery_checks.check_age_bound:
@@ -180,6 +194,10 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
         remove_records("events", lambda event: event.kind == "reset"),
     relay_checks.check_operator_event_order:
         change_field("outcomes", "epoch", lambda outcome: outcome.epoch - 1),
+    numbering_checks.check_matched_was_transmitted:
+        change_field("packets", "end", lambda packet: packet.end - MAX_COMMAND_HEADER_SIZE),
+    numbering_checks.check_downlink_log_is_accurate: swap_log_kinds,
+    numbering_checks.check_renumbering_is_minimal: shift_downlink_numbers,
     outcome_checks.check_one_outcome: remove_records("outcomes", lambda item: item.sequence == 0),
     outcome_checks.check_acknowledged_was_received:
         change_field("outcomes", "outcome", lambda _: "delivered"),
@@ -228,6 +246,9 @@ TIMING_CHECKS: dict[Callable[[History], timing_checks.Measurement], Mutation] = 
         remove_records("deliveries", lambda delivery: delivery.sequence % 10 == 0),
     access_checks.measure_dead_path_report_delay_s:
         change_field("link_reports", "time", lambda report: report.time + 1, step=1),
+    numbering_checks.measure_renumbering_duration_s: shift_downlink_numbers,
+    numbering_checks.measure_ambiguous_packet_ratio:
+        lambda history: replace(history, packets=history.packets * 2),
     timing_checks.measure_reset_delay_s: delay_resets,
     timing_checks.measure_outcome_delay_s:
         change_field("outcomes", "time", lambda outcome: outcome.time + 5),

@@ -40,7 +40,10 @@ class ClientApplication(LibraryApplication):
         return {"peer": self._endpoint.find_peer(robot)} if self._node.role == Role.GATEWAY else {}
 
     def _read_datagram(self) -> bool:
-        # An external SIGKILL could fall between a receive call and its record.
+        # An external SIGKILL could fall between a receive call and its record, or between a
+        # datagram and the event with the gap before it.
         if self._kill_request.is_set():
+            self._kill_request.clear()
+            self._record_events()
             signal.raise_signal(signal.SIGKILL)
         return super()._read_datagram()

@@ -29,10 +29,15 @@ def group_runs(history: History) -> dict[str, list[Run]]:
             for robot, deliveries in commands.items()}
 
 
+def get_min_handover_time(history: History, command: Delivery) -> float:
+    """A UDP application knows when the daemon has sent. A client may have read much later."""
+    return history.get_offer_time(command) if NODES[command.node].has_client else command.time
+
+
 def was_renewed(history: History, run: Run, time: float) -> bool:
     """Return whether the sender of `run` has renewed its lease until after `time`."""
     return len({command.time // REQUEST_INTERVAL_S for command in run if command.time < time
-                and time - history.get_offer_time(command) < MIN_REMAINING_LEASE_S}
+                and time - get_min_handover_time(history, command) < MIN_REMAINING_LEASE_S}
                ) >= MIN_ACTIVE_INTERVAL_COUNT
 
 
@@ -62,7 +67,7 @@ def check_lease_is_exclusive(history: History) -> Iterator[str]:
                     and (command.time - min_grant_time < MIN_REMAINING_LEASE_S
                          or was_renewed(history, run, command.time))):
                 yield f"{command} arrived during the lease of {holder}"
-            min_grant_time = history.get_offer_time(run[-1])
+            min_grant_time = get_min_handover_time(history, run[-1])
 
 
 def can_be_new_takeover(history: History, previous: Delivery, command: Delivery) -> bool:

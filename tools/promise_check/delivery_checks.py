@@ -19,8 +19,13 @@ def find_repetitions(keys: Iterable[Hashable]) -> Iterator[str]:
 
 
 def check_no_duplicate(history: History) -> Iterator[str]:
-    return find_repetitions((delivery.payload_id, is_operator(delivery.node) and delivery.node)
-                            for delivery in history.deliveries)
+    """A payload reaches one endpoint and one driver, and each observer once."""
+    yield from find_repetitions(
+        (delivery.payload_id, is_operator(delivery.node) and delivery.node)
+        for delivery in history.deliveries)
+    yield from find_repetitions(
+        delivery.payload_id for delivery in history.deliveries
+        if is_operator(delivery.node) and not history.can_be_observed(delivery))
 
 
 def check_integrity(history: History) -> Iterator[str]:
@@ -43,7 +48,9 @@ def check_sender_and_recipient(history: History) -> Iterator[str]:
         offer = history.offers_by_payload.get(delivery.payload_id)
         # The one peer of a robot's client is the current gateway, which need not be the sender.
         is_robot_client = delivery.node == delivery.robot and NODES[delivery.node].has_client
-        senders = [delivery.sender, *(GATEWAY_NAMES.values() if is_robot_client else ())]
+        is_command = NODES[delivery.node].is_drivable and is_operator(delivery.sender)
+        senders = (GATEWAY_NAMES.values() if is_robot_client and not is_command
+                   else [delivery.sender])
         if offer and (offer.node not in senders or offer.robot not in ("", delivery.robot)):
             yield f"{offer} arrived as {delivery}"
 
@@ -87,6 +94,22 @@ def check_channel_order(history: History) -> Iterator[str]:
         if delivery.payload_id < payload_ids.get(flow, 0):
             yield f"{delivery} follows payload {payload_ids[flow]}"
         payload_ids[flow] = delivery.payload_id
+
+
+def check_batches_are_contiguous(history: History) -> Iterator[str]:
+    """No datagram of the same robot and priority comes between two of one batch."""
+    received = set()
+    latest_ids: dict[tuple[str, str, int], int] = {}
+    for delivery in history.deliveries:
+        if delivery.batch_flags:
+            flow, previous_id = (*delivery[:2], delivery.priority), delivery.payload_id - 1
+            # A daemon forms the batches of a UDP application, whose identifiers need not follow.
+            if (not delivery.batch_flags[0] and not NODES[delivery.sender].has_udp_channels()
+                    and (delivery.node, previous_id) in received
+                    and latest_ids.get(flow) != previous_id):
+                yield f"payload {latest_ids.get(flow)} came inside the batch of {delivery}"
+            received.add((delivery.node, delivery.payload_id))
+            latest_ids[flow] = delivery.payload_id
 
 
 def check_deadline(history: History) -> Iterator[str]:

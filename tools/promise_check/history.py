@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from . import log_reader, records
+from .packet_matching import Candidates, match_packets
 from .plan import COMMAND_CHANNEL_OFFSET, NODES, Permission, Plan, Role
 
 # Commands count from a random 52-bit number, and the datagrams of a connection from 0.
@@ -119,10 +120,20 @@ class History:
                 for result in self.send_results}
 
     @cached_property
+    def candidate_packets(self) -> Candidates:
+        return match_packets(self.packets, self.offers_by_payload, self.deliveries)
+
+    @cached_property
     def deliveries_by_position(self) -> dict[Position, records.Delivery]:
-        """By the position in packets and logs. Only an outcome names that at a drivable robot."""
-        deliveries = {(get_incoming_stream(delivery), delivery.sequence): delivery
-                      for delivery in self.deliveries if not has_takeovers(delivery.node)}
+        """By the position in packets and logs. Omits the copies that gateways relay."""
+        deliveries = {}
+        for delivery in self.deliveries:
+            if not has_takeovers(delivery.node):
+                deliveries[get_incoming_stream(delivery), delivery.sequence] = delivery
+            elif NODES[delivery.node].is_drivable:
+                positions = self.list_candidate_positions(delivery.payload_id)
+                if len(positions) == 1 and positions[0]:
+                    deliveries[positions[0]] = delivery
         for outcome in self.outcomes:
             if (has_takeovers(outcome.robot) and NODES[outcome.node].role == Role.GATEWAY
                     and (result := self.find_send_result(outcome))
@@ -185,9 +196,7 @@ class History:
     @cached_property
     def transmitted_positions(self) -> set[Position]:
         """The datagrams that a relay saw, on the connections that some log identifies."""
-        connections = {connection.connection_id: connection for connection in self.connections}
-        return {(Stream(connection.robot, connection.epoch, packet.is_uplink), packet.sequence)
-                for packet in self.packets if (connection := connections.get(packet.connection_id))}
+        return set(filter(None, map(self.find_position, self.packets)))
 
     @cached_property
     def relayed_positions(self) -> set[Position]:
@@ -200,12 +209,25 @@ class History:
                 | {kill.launch_id for kill in self.client_kills})
 
     @cached_property
+    def _streams(self) -> dict[tuple[int, bool], Stream]:
+        return {(item.connection_id, is_uplink): Stream(item.robot, item.epoch, is_uplink)
+                for item in self.connections for is_uplink in (False, True)}
+
+    @cached_property
     def _logged_positions_by_kind(self) -> dict[int, set[Position]]:
         streams = {connection: get_incoming_stream(connection) for connection in self.connections}
         positions = defaultdict(set)
         for connection, kind, sequence in self.log_entries:
             positions[kind].add((streams[connection], sequence))
         return positions
+
+    def find_position(self, packet: records.DataPacket) -> Position | None:
+        """Return None if no log identifies the packet's connection."""
+        stream = self._streams.get((packet.connection_id, packet.is_uplink))
+        return (stream, packet.sequence) if stream else None
+
+    def list_candidate_positions(self, payload_id: int) -> list[Position | None]:
+        return list(map(self.find_position, self.candidate_packets.get(payload_id, ())))
 
     def get_events(self, kind: str) -> dict[Stream, records.ConnectionEvent]:
         """Return the events of `kind` at nodes that see whole connections, by incoming stream."""

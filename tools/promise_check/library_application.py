@@ -81,8 +81,7 @@ class LibraryApplication:
             self._endpoint.process(POLL_INTERVAL_S)
             self._read_datagrams()
             self._send_due_batches()
-            while event := self._endpoint.poll_event():
-                self._record_event(event)
+            self._record_events()
             self._poll_end_time = time.time()
         self._endpoint.close()
 
@@ -128,7 +127,7 @@ class LibraryApplication:
             self._node.name, robot, datagram.epoch, datagram.sequence, sender,
             get_payload_id(datagram.payload), datagram.channel, zlib.crc32(datagram.payload),
             datagram.age_bound, call_time, return_time,
-            [datagram.starts_batch, datagram.ends_batch]))
+            [datagram.starts_batch, datagram.ends_batch], priority=datagram.priority))
         return True
 
     def _send_batch(self, batch: Batch) -> None:
@@ -160,6 +159,10 @@ class LibraryApplication:
                 self._endpoint.find_robot(batch.robot), batch.payloads, **options)
         return self._endpoint.send_batch(
             batch.payloads, **options, **self._get_send_options(batch.robot))
+
+    def _record_events(self) -> None:
+        while event := self._endpoint.poll_event():
+            self._record_event(event)
 
     def _record_event(self, event: mpdgram.Event) -> None:
         robot, peer = self._get_names(event.peer)

@@ -3,12 +3,14 @@
 import math
 from collections import Counter, defaultdict
 
-from .history import History
+from .history import History, Request, is_observer
 from .plan import CHANNELS, LEASED_ROBOT, NODES, Role, list_nodes
+from .records import ConnectionEvent
 from .timing_checks import Measurement, has_fast_feedback, measure_misses, measure_ratio
 
 MAX_FAILOVER_DELAY_S = 0.3
 MAX_LOAD_FACTOR = 1.3
+SETTLING_DURATION_S = 0.5  # From an access call to the reset that it causes.
 
 
 def measure_miss_ratio_in_rolling_restart(history: History) -> Measurement:
@@ -50,14 +52,35 @@ def measure_takeover_misses_in_rolling_restart(history: History) -> Measurement:
         and plan.restart_start_time <= offer.time < end_time], 0)
 
 
+def is_subscribed(history: History, reset: ConnectionEvent) -> bool:
+    """Return whether no call, competitor, pause or overload explains an operator's `reset`."""
+    def list_requests(node: str, action: str) -> list[Request]:
+        return [request for request in history.requests[node, action, reset.robot]
+                if request.start_time < reset.time - SETTLING_DURATION_S
+                and reset.time < request.cancel_time]
+
+    if (history.has_pause(reset.node, reset.time - SETTLING_DURATION_S, reset.time)
+            or NODES[reset.node].downlink_bits_per_second < math.inf):
+        return False
+    if NODES[reset.node].has_client and list_requests(reset.node, "observe"):
+        return True
+    return not is_observer(reset.node) and any(
+        not any(other.start_time < reset.time
+                and request.start_time - SETTLING_DURATION_S < other.end_time
+                for node in list_nodes(Role.OPERATOR)
+                if node.name != reset.node and not is_observer(node.name)
+                for other in history.requests[node.name, "acquire", reset.robot])
+        for request in list_requests(reset.node, "acquire"))
+
+
 def measure_unplanned_resets_in_rolling_restart(history: History) -> Measurement:
     """A dead-man handler stops the robot at such a reset."""
     plan = history.plan
     return measure_ratio([
         not event.is_planned_move for event in history.events
         if event.kind == "reset" and NODES[event.node].role != Role.GATEWAY
-        and not NODES[event.node].is_long_lived()  # Its switches end connections too.
-        and plan.restart_start_time <= event.time < plan.crash_start_time], 0)
+        and plan.restart_start_time <= event.time < plan.crash_start_time
+        and (not NODES[event.node].is_long_lived() or is_subscribed(history, event))], 0)
 
 
 def measure_failover_delay_s(history: History) -> Measurement:

@@ -1,12 +1,11 @@
 """Safety checks of outcomes, logs and resets. Each yields its violations."""
 
-import operator
 from collections import Counter
 from collections.abc import Iterator
 
 from . import log_reader
 from .delivery_checks import find_repetitions
-from .history import (History, get_incoming_stream, get_outgoing_stream, has_takeovers,
+from .history import (History, Position, get_incoming_stream, get_outgoing_stream, has_takeovers,
                       is_operator, sees_whole_connections)
 from .plan import NODES
 
@@ -34,10 +33,11 @@ def check_acknowledged_was_received(history: History) -> Iterator[str]:
         if not deliveries:
             yield f"{outcome} has no delivery"
         for delivery in deliveries:
-            # A driven robot takes a higher number if commands have used the connection's.
-            compare = operator.le if NODES[delivery.node].is_drivable else operator.eq
-            if not is_operator(outcome.node) and not is_operator(delivery.node) and not compare(
-                    (outcome.epoch, outcome.sequence), (delivery.epoch, delivery.sequence)):
+            positions: list[Position | None] = [(get_incoming_stream(delivery), delivery.sequence)]
+            if NODES[delivery.node].is_drivable:  # See check_renumbering_is_minimal.
+                positions = history.list_candidate_positions(delivery.payload_id)
+            if (not is_operator(outcome.node) and not is_operator(delivery.node)
+                    and (get_outgoing_stream(outcome), outcome.sequence) not in positions):
                 yield f"{outcome} names another position than {delivery}"
 
 

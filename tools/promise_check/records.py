@@ -54,6 +54,7 @@ class Delivery(NamedTuple):
     remaining_lifetime_s: float = 0  # From the header.
     read_time: float = 0  # Precedes the receive call, or with RECEIPTS the receipt.
     receipt_time: float = math.inf  # Follows the receipt, if there is one.
+    priority: int = 0  # Known where `batch_flags` are.
 
 
 class Discard(NamedTuple):
@@ -143,6 +144,9 @@ class DataPacket(NamedTuple):
     # Otherwise, `sequence` is the number that the next datagram to end will take.
     ends_datagram: bool
     time: float
+    node: str  # The robot or operator whose relay this is.
+    channel: int
+    lifetime_s: float
 
 
 class AppliedFault(NamedTuple):

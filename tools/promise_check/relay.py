@@ -23,6 +23,9 @@ CONNECTION_ID_BYTES = slice(18, 26)
 MULTIPATH_OPTION_BYTE = 26  # A part of a gateway list is a Data packet with another option there.
 MULTIPATH_OPTION_TYPE = 46
 MP_SEQ_BYTES = slice(29, 35)
+LIFETIME_BYTES = slice(45, 47)
+LIFETIME_UNITS_PER_SECOND = 20_000
+CHANNEL_BYTE = 47
 DATAGRAM_FLAGS_BYTE = 51
 FRAGMENT_FLAG = 0x08
 FRAGMENT_OFFSET_BYTES = slice(52, 55)
@@ -50,7 +53,7 @@ LINK_FAULTS: list[dict[str, float]] = [
 ]
 
 
-def parse_data_packet(packet: bytes, is_uplink: bool) -> DataPacket:
+def parse_data_packet(packet: bytes, node: str, is_uplink: bool) -> DataPacket:
     is_fragment = packet[DATAGRAM_FLAGS_BYTE] & FRAGMENT_FLAG
     offset = int.from_bytes(packet[FRAGMENT_OFFSET_BYTES], "big") if is_fragment else 0
     size = len(packet) - 4 * packet[HEADER_WORD_COUNT_BYTE] - TAG_SIZE
@@ -59,7 +62,8 @@ def parse_data_packet(packet: bytes, is_uplink: bool) -> DataPacket:
     return DataPacket(int.from_bytes(packet[CONNECTION_ID_BYTES], "big"), is_uplink,
                       int.from_bytes(packet[MP_SEQ_BYTES], "big"), offset, offset + size,
                       PLAINTEXT_MARKER in packet, message_number, offset + size == message_size,
-                      time.time())
+                      time.time(), node, packet[CHANNEL_BYTE],
+                      int.from_bytes(packet[LIFETIME_BYTES], "big") / LIFETIME_UNITS_PER_SECOND)
 
 
 def open_socket(address: Address) -> socket.socket:
@@ -144,7 +148,7 @@ class Relay:
             route.robot_address = source
         if (packet[8] >> 1 & 0xF == DCCP_DATA_TYPE
                 and packet[MULTIPATH_OPTION_BYTE] == MULTIPATH_OPTION_TYPE):
-            self._recorder.write_record(parse_data_packet(packet, is_uplink))
+            self._recorder.write_record(parse_data_packet(packet, self._node.name, is_uplink))
             if now > self._plan.traffic_end_time - TAIL_LOSS_DURATION_S:
                 return
         if self._is_blackholed(route, now) or (

@@ -1,18 +1,21 @@
 """Safety checks of what passes between the drivable robots and their operators."""
 
 import bisect
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from .control_checks import can_be_new_takeover
 from .delivery_checks import can_have_missed_expiry, find_repetitions
-from .history import History, Stream, get_outgoing_stream, is_operator
-from .plan import CHANNELS, LEASED_ROBOT, NODES
+from .history import History, Position, get_incoming_stream, get_outgoing_stream, is_operator
+from .plan import LEASE_DURATION_S, NODES
 from .receipt_checks import was_forwarded_in_time, was_read_in_time
 from .records import ConnectionEvent, Delivery, Discard, Gap, Offer, Outcome
 
-MAX_STREAM_HEADER_SIZE = 20
+ACTIVITY_INTERVAL_S = 0.1
+# A stalled host delivers in no interval, so it extends the time that a notice may take.
+NOTICE_ACTIVITY_INTERVAL_COUNT = 15
 
 Flow = tuple[str, str, int]  # A sender, a robot and a channel.
 
@@ -80,20 +83,30 @@ def is_interrupted(history: History, loss: Loss) -> bool:
                for event in history.events)
 
 
+def get_notice_deadline(active_times: list[float], successor: Delivery) -> float:
+    index = bisect.bisect(active_times, successor.time) + NOTICE_ACTIVITY_INTERVAL_COUNT
+    return max(successor.time + LEASE_DURATION_S,
+               active_times[index] if index < len(active_times) else math.inf)
+
+
 def check_relayed_losses_have_gaps(history: History) -> Iterator[str]:
-    """Each loss has a gap number of its own, between the two deliveries that surround it."""
-    gaps = defaultdict(list)
+    """Each loss soon has a gap number of its own, between the two deliveries that surround it."""
+    notice_times: dict[tuple[str, str], dict[tuple[int, int], float]] = defaultdict(dict)
     notices: list[Gap | Discard] = [*history.gaps, *history.discards]
     for gap in notices:
-        gaps[gap.node, gap.robot].append((gap.epoch, gap.sequence))
+        notice_times[gap[:2]][gap.epoch, gap.sequence] = gap.time if isinstance(gap, Gap) else 0
     for receiver, losses in group_losses(history).items():
-        unused_gaps = sorted(set(gaps[receiver]))
+        unused_gaps = sorted(notice_times[receiver])
+        active_times = sorted({delivery.time // ACTIVITY_INTERVAL_S * ACTIVITY_INTERVAL_S
+                               for delivery in history.deliveries if delivery.node == receiver[0]})
         for loss in losses:
             if is_interrupted(history, loss):
                 continue
             index = bisect.bisect(unused_gaps, get_position(loss.previous))
             if index < len(unused_gaps) and unused_gaps[index] < get_position(loss.successor):
-                del unused_gaps[index]
+                time = notice_times[receiver][unused_gaps.pop(index)]
+                if time > get_notice_deadline(active_times, loss.successor):
+                    yield f"{loss.offer} was lost before {loss.successor}, and reported at {time}"
             elif not can_have_missed_expiry(history, loss.successor):
                 yield f"{loss.offer} was lost before {loss.successor}, without a gap or a reset"
 
@@ -170,33 +183,26 @@ def check_reconciled_relayed_datagrams(history: History) -> Iterator[str]:
             resolution = history.resolutions.get((get_outgoing_stream(outcome), outcome.sequence))
             if not is_resolution_true(history, result.payload_id, resolution):
                 yield f"{outcome} is falsely resolved as {resolution}"
-    # A UDP application gets no outcomes, so a packet's size and time identify its payload.
-    # It passed the gateway's deadline check after each earlier datagram of its stream was offered.
-    offers_by_size = defaultdict(list)
-    for offer in history.offers:
-        if offer.node == LEASED_ROBOT:
-            result = history.results_by_payload[offer.payload_id]
-            offers_by_size[offer.size].append(
-                (offer, result.capture_time + CHANNELS[offer.channel].lifetime_s))
-    epochs = {connection.connection_id: connection.epoch
-              for connection in history.connections if connection.robot == LEASED_ROBOT}
-    offer_times = defaultdict(list)
-    for (stream, sequence), delivery in history.deliveries_by_position.items():
-        if stream.robot == LEASED_ROBOT and delivery.payload_id in history.offers_by_payload:
-            offer_times[stream].append(
-                (sequence, history.offers_by_payload[delivery.payload_id].time))
-    for packet in history.packets:
-        stream = Stream(LEASED_ROBOT, epochs.get(packet.connection_id, 0), packet.is_uplink)
-        if packet.ends_datagram and (stream, packet.sequence) in history.relayed_positions:
-            resolution = history.resolutions.get((stream, packet.sequence), "indeterminate")
-            min_send_time = max((time for sequence, time in offer_times[stream]
-                                 if sequence < packet.sequence), default=0.0)
-            if resolution != "indeterminate" and not any(
-                    offer.time <= packet.time and min_send_time <= deadline
-                    and is_resolution_true(history, offer.payload_id, resolution)
-                    for size in range(packet.end - MAX_STREAM_HEADER_SIZE, packet.end + 1)
-                    for offer, deadline in offers_by_size[size]):
-                yield f"{stream}: {packet.sequence} is falsely resolved as {resolution}"
+    # A UDP application gets no outcomes, so a gateway's delivery or the packet names the payload.
+    payload_ids: dict[Position | None, set[int]] = defaultdict(set)
+    for payload_id, deliveries in history.deliveries_by_payload.items():
+        if NODES[deliveries[0].sender].is_drivable:
+            positions: list[Position | None] = [
+                (get_incoming_stream(delivery), delivery.sequence)
+                for delivery in deliveries if not is_operator(delivery.node)]
+            positions = positions or history.list_candidate_positions(payload_id)
+            for position in positions:
+                payload_ids[position].add(payload_id)
+            if (all(position and history.resolutions.get(position) == "not_delivered"
+                    for position in positions)
+                    and not is_resolution_true(history, payload_id, "not_delivered")):
+                yield f"{deliveries} at {positions} is falsely resolved as not_delivered"
+    for position in history.relayed_positions:
+        resolution = history.resolutions.get(position)
+        if resolution in ("delivered", "forwarded") and not any(
+                is_resolution_true(history, payload_id, resolution)
+                for payload_id in payload_ids[position]):
+            yield f"{position} is falsely resolved as {resolution}"
 
 
 def check_operator_resets(history: History) -> Iterator[str]:
@@ -214,27 +220,29 @@ def check_operator_resets(history: History) -> Iterator[str]:
         elif not start or start.epoch != record.epoch:
             yield f"{record} is outside its connection"
         elif isinstance(record, ConnectionEvent):
+            if record.is_planned_move:
+                yield f"{record} ends a connection that outlasts planned moves"
             del open_connections[record[:2]]
     yield from (f"{start} has no reset" for start in open_connections.values()
                 if history.find_exit(start.node, start.time).signal != "SIGKILL")
 
 
 def check_operator_event_order(history: History) -> Iterator[str]:
-    """An operator's client gets each event between the start and the reset of its connection."""
+    """An operator's client has one connection per robot, which outlasts planned moves."""
     records: list[ConnectionEvent | Gap | Outcome] = [
         *history.events, *history.gaps, *history.outcomes]
-    open_epochs: dict[tuple[str, str], set[int]] = defaultdict(set)
-    latest_epochs: dict[tuple[str, str], int] = {}
+    open_connections: dict[tuple[str, str], ConnectionEvent] = {}
     for record in sorted((record for record in records if record.epoch != 0
                           and is_operator(record.node) and NODES[record.node].has_client),
                          key=lambda record: record.time):
-        epochs = open_epochs[record.node, record.robot]
+        start = open_connections.get(record[:2])
         if isinstance(record, ConnectionEvent) and record.kind == "connected":
-            epochs.add(record.epoch)
-            latest_epochs[record.node, record.robot] = record.epoch
-        elif record.epoch not in epochs:
+            if start and start.launch_id == record.launch_id:
+                yield f"{record} precedes the reset of {start}"
+            open_connections[record[:2]] = record
+        elif not start or start.epoch != record.epoch:
             yield f"{record} is outside its connection"
         elif isinstance(record, ConnectionEvent) and record.kind == "reset":
-            if record.is_planned_move and record.epoch >= latest_epochs[record.node, record.robot]:
-                yield f"{record} follows no newer connection"
-            epochs.remove(record.epoch)
+            if record.is_planned_move:
+                yield f"{record} ends a connection that outlasts planned moves"
+            del open_connections[record[:2]]
