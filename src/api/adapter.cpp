@@ -279,6 +279,10 @@ class StationAdapter final : public EndpointAdapter<InternalStation, station::St
     get_core().inherit_paths(get_time(), link, previous);
     flush();
   }
+  void set_credential(Payload credential) override {
+    get_core().set_credential(get_time(), credential);
+    flush();
+  }
 };
 
 class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::GatewayCore> {
@@ -363,6 +367,16 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
                     std::span<const gateway::PeerChange> changes) override {
     get_core().change_peers(get_time(), directory, changes);
     flush();
+  }
+  void set_credential_verifier(gateway::SharedCredentialVerifier verifier) override {
+    get_core().set_credential_verifier(get_time(), std::move(verifier));
+    flush();
+  }
+  [[nodiscard]] const Grant* find_grant(PeerId peer) const override {
+    return get_core().find_grant(peer);
+  }
+  GrantError renew_grant(PeerId peer, Payload credential) override {
+    return flush_after(get_core().renew_grant(get_time(), peer, credential));
   }
 
   std::optional<ConnectionStatistics> sample_statistics(PeerId robot) override {

@@ -13,6 +13,7 @@
 #include "base/robot_counters.h"
 #include "base/transmission.h"
 #include "core/endpoint/read_result.h"
+#include "core/gateway/credential_verifier.h"
 #include "core/gateway/peer_directory.h"
 #include "core/gateway/service_states.h"
 #include "core/membership/signed_list.h"
@@ -109,6 +110,8 @@ class InternalStation : public InternalEndpoint<Endpoint> {
   /// For a robot that has moved: has both ends of `link` start from what the connection of
   /// `previous` knows of each path.
   virtual void inherit_paths(LinkId link, LinkId previous) = 0;
+  /// Later handshakes present `credential`, which has at most kMaxCredentialSize bytes.
+  virtual void set_credential(Payload credential) = 0;
 };
 
 class InternalGateway : public InternalEndpoint<Gateway> {
@@ -144,6 +147,16 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   virtual void announce_operator(PeerId robot, OperatorPresence presence, Duration rtt) = 0;
   /// Sets `peers` to a bounded number of those whose datagrams take_datagram returns next.
   virtual void list_readable_peers(std::vector<PeerId>& peers) const = 0;
+
+  // A grant admits an operator whose key no file lists. Its connection is reset as `revoked` when
+  // the grant ends, and get_peer returns null for it about 90 s after its last connection.
+
+  /// `verifier` must not be null. It also applies to the grants in use.
+  virtual void set_credential_verifier(gateway::SharedCredentialVerifier verifier) = 0;
+  /// Returns null unless a grant authorizes `peer` now.
+  [[nodiscard]] virtual const Grant* find_grant(PeerId peer) const = 0;
+  /// Replaces the grant of `peer`, unless it returns an error. Another name ends the connection.
+  [[nodiscard]] virtual GrantError renew_grant(PeerId peer, Payload credential) = 0;
 
   // These replace set_robots and get_statistics, whose time grows with the number of robots.
 

@@ -16,10 +16,10 @@ namespace mpdgram::api {
                                                                        const io::Clock& clock);
 /// The caller must hold the lock of the state directory. A takeover does not wait for the disk.
 /// With `shared_gateways`, which the stations of one thread may share, the station is ephemeral:
-/// no later one has its key, so it stores no epoch.
+/// no later one has its key, so it stores no epoch. `credential` is empty without a grant.
 [[nodiscard]] Result<std::unique_ptr<InternalStation>> open_socket_station(
     const RobotConfig& config, const io::Clock& clock,
-    std::shared_ptr<driver::GatewayStore> shared_gateways = nullptr);
+    std::shared_ptr<driver::GatewayStore> shared_gateways = nullptr, Payload credential = {});
 
 /// The workers share `directory`, or if that is null, one of `config.robots`. `links` is empty, or
 /// has one for each worker, which must outlive it.

@@ -227,12 +227,17 @@ Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& conf
 
 Result<std::unique_ptr<InternalStation>> open_socket_station(
     const RobotConfig& config, const io::Clock& clock,
-    std::shared_ptr<driver::GatewayStore> shared_gateways) {
+    std::shared_ptr<driver::GatewayStore> shared_gateways, Payload credential) {
+  const auto make_core = [credential](TimePoint now, robot::RobotCoreConfig core_config,
+                                      RandomSource& random) {
+    core_config.credential.assign(credential.begin(), credential.end());
+    return station::make_station_core(now, std::move(core_config), random);
+  };
   const auto run = std::make_shared<log::Run>(config.state_directory,
                                               std::vector{derive_public_key(config.private_key)},
                                               /*is_operator=*/true);
-  return open_initiator<InternalStation>(config, clock, run, std::move(shared_gateways),
-                                         station::make_station_core, make_station_adapter);
+  return open_initiator<InternalStation>(config, clock, run, std::move(shared_gateways), make_core,
+                                         make_station_adapter);
 }
 
 }  // namespace api

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/grant_error.h"
 #include "mpdgram/clock.h"
 #include "mpdgram/peer.h"
 
@@ -16,6 +17,8 @@ struct LinkStatus {
   bool has_session = false;    ///< The gateway has answered a handshake, and no reset has followed.
   bool is_responsive = false;  ///< The gateway's feedback is on time on some path.
   Duration rtt{};              ///< On the fastest path. 0 without a connection.
+  bool has_grant = false;      ///< The gateway has admitted the connection because of a grant.
+  GrantError grant_error = GrantError::none;  ///< Of the gateway's latest answer to a handshake.
 };
 
 }  // namespace mpdgram

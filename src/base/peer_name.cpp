@@ -1,6 +1,9 @@
 #include "base/peer_name.h"
 
 #include <algorithm>
+#include <span>
+
+#include <fmt/ranges.h>
 
 namespace mpdgram {
 namespace {
@@ -27,6 +30,11 @@ bool is_peer_name(std::string_view text) {
 
 std::string get_qualified_name(const Peer& peer) {
   return std::string{kRolePrefixes.at(static_cast<std::size_t>(peer.role))} + peer.name;
+}
+
+std::string make_holder_name(std::string_view name, const PublicKey& key) {
+  constexpr std::size_t kPrefixSize = 8;
+  return fmt::format("{}#{:02x}", name, fmt::join(std::span{key.bytes}.first(kPrefixSize), ""));
 }
 
 }  // namespace mpdgram

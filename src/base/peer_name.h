@@ -25,4 +25,15 @@ inline constexpr std::array<std::string_view, 4> kRolePrefixes{"", "operator/", 
 /// among a gateway's peers, although a robot and an operator may have the same name.
 [[nodiscard]] std::string get_qualified_name(const Peer& peer);
 
+/// Several keys may have grants with one name, so a gateway calls each "NAME#KEY", with the first 8
+/// bytes of `key` in hexadecimal. No peer name has a "#".
+[[nodiscard]] std::string make_holder_name(std::string_view name, const PublicKey& key);
+[[nodiscard]] inline bool is_holder_name(std::string_view name) {
+  return name.find('#') != std::string_view::npos;
+}
+/// Returns the name by which robots and other operators know the gateway's peer `name`.
+[[nodiscard]] inline std::string_view get_person_name(std::string_view name) {
+  return name.substr(0, name.find('#'));
+}
+
 }  // namespace mpdgram

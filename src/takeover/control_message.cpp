@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/crypto/hash.h"
 #include "core/wire/field_codec.h"
 
 namespace mpdgram::takeover {
@@ -21,6 +22,12 @@ Result<ControlMessage, Unsupported> decode_control_message(Payload bytes) {
     message = tl::unexpected{Unsupported{wire::ByteReader{bytes}.read_varint(), *error}};
   }
   return message;
+}
+
+std::uint64_t get_session_digest(SessionId session) {
+  const crypto::Digest digest =
+      crypto::compute_sha256({crypto::to_big_endian(static_cast<std::uint64_t>(session))});
+  return wire::ByteReader{digest}.read_integer<std::uint64_t>();
 }
 
 StreamId get_stream_id(std::string_view robot_name, InstanceId instance) {

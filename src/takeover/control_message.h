@@ -112,6 +112,8 @@ enum class SessionId : std::uint64_t {};
                                                             std::uint64_t number) {
   return static_cast<std::uint64_t>(session) % (std::uint64_t{1} << 52U) + number;
 }
+/// Lets the operator that has `session` recognize it, and reveals it to nobody else.
+[[nodiscard]] std::uint64_t get_session_digest(SessionId session);
 /// A random identifier of one run of a robot's process.
 enum class InstanceId : std::uint64_t {};
 /// Identifies a state directory's location on one host, from its boot to its shutdown.
@@ -248,6 +250,8 @@ struct LeaseStatus {
   std::uint32_t end_count = 0;
   LeaseEndReason end_reason = LeaseEndReason::unknown;  ///< Of the latest of those.
   std::optional<LinkQuality> link_quality;  ///< Twice a second, and when a path fails or returns.
+  /// Set by the gateway in place of `session`, for another key with the name `operator_name`.
+  std::uint64_t session_digest = 0;
   wire::UnknownFields unknown_fields;
 
   [[nodiscard]] bool is_valid() const {
@@ -264,7 +268,8 @@ struct LeaseStatus {
       wire::Field<16, &LeaseStatus::end_count>, wire::Field<17, &LeaseStatus::end_reason>,
       wire::Field<18, &LeaseStatus::first_epoch>, wire::Field<19, &LeaseStatus::progress>,
       wire::Field<20, &LeaseStatus::command_progress>,
-      wire::Field<21, &LeaseStatus::sequence_excess>, wire::Field<24, &LeaseStatus::link_quality>>;
+      wire::Field<21, &LeaseStatus::sequence_excess>, wire::Field<24, &LeaseStatus::link_quality>,
+      wire::Field<64, &LeaseStatus::session_digest>>;
 };
 
 /// An application datagram from an operator, through a gateway, to a robot. A session is a stream.
@@ -344,10 +349,11 @@ struct GatewayAnswer {
   RequestProgress progress = RequestProgress::forwarded;
   bool is_supervisor = false;  ///< The role of the request's sender.
   std::string_view robot_name;
+  bool is_outside_grant = false;  ///< With `not_permitted`: the sender may not even observe.
 
-  using Fields = wire::FieldList<wire::Field<1, &GatewayAnswer::progress>,
-                                 wire::Field<2, &GatewayAnswer::is_supervisor>,
-                                 wire::Field<3, &GatewayAnswer::robot_name>>;
+  using Fields = wire::FieldList<
+      wire::Field<1, &GatewayAnswer::progress>, wire::Field<2, &GatewayAnswer::is_supervisor>,
+      wire::Field<3, &GatewayAnswer::robot_name>, wire::Field<4, &GatewayAnswer::is_outside_grant>>;
 };
 
 /// Tells an operator of datagrams that a gateway or the robot has refused or discarded.
@@ -378,10 +384,28 @@ struct Padding {
   using Fields = wire::FieldList<>;
 };
 
+/// From an operator to a gateway that has announced wire::kGrantCapability. It is repeated.
+struct GrantRenewal {
+  std::uint64_t version = 0;  ///< Counts the operator's credentials.
+  Payload credential;
+
+  using Fields = wire::FieldList<wire::Field<1, &GrantRenewal::version>,
+                                 wire::Field<2, &GrantRenewal::credential>>;
+};
+
+/// The answer to a GrantRenewal. After an error, the previous grant stays.
+struct GrantAnswer {
+  std::uint64_t version = 0;
+  GrantError error = GrantError::none;
+
+  using Fields =
+      wire::FieldList<wire::Field<1, &GrantAnswer::version>, wire::Field<2, &GrantAnswer::error>>;
+};
+
 /// The index of the alternative is the message's type: append new types at the end.
-using ControlMessage =
-    std::variant<Unsupported, LeaseRequest, LeaseStatus, Command, RelayedMessage, RelayedReset,
-                 GatewayAnswer, RelayedDatagram, DropReport, RelayedLoss, Padding>;
+using ControlMessage = std::variant<Unsupported, LeaseRequest, LeaseStatus, Command, RelayedMessage,
+                                    RelayedReset, GatewayAnswer, RelayedDatagram, DropReport,
+                                    RelayedLoss, Padding, GrantRenewal, GrantAnswer>;
 
 using EncodedMessage = std::vector<std::byte>;
 

@@ -5,6 +5,7 @@ mpdgram_add_fuzzer(takeover_message SOURCES takeover_message_fuzzer.cpp
 mpdgram_add_fuzzer(stream_receiver SOURCES stream_receiver_fuzzer.cpp DEPENDS mpdgram_takeover_stream)
 mpdgram_add_fuzzer(field_codec SOURCES field_codec_fuzzer.cpp DEPENDS mpdgram_handshake mpdgram_takeover)
 mpdgram_add_fuzzer(membership SOURCES membership_fuzzer.cpp DEPENDS mpdgram_membership)
+mpdgram_add_fuzzer(grant SOURCES grant_fuzzer.cpp DEPENDS mpdgram_grant)
 mpdgram_add_fuzzer(packet_parser SOURCES packet_parser_fuzzer.cpp DEPENDS mpdgram_connection mpdgram_handshake)
 mpdgram_add_fuzzer(endpoint SOURCES endpoint_fuzzer.cpp DEPENDS endpoint_test_support)
 mpdgram_add_fuzzer(reassembler SOURCES reassembler_fuzzer.cpp DEPENDS mpdgram_receive)

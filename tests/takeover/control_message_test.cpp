@@ -67,7 +67,9 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
        "07 0407 0902 0403 0d0170 1002"},
       {DropReport{Direction::uplink, MissCause::too_large, 5}, "08 0401 0804 0c05"},
       {RelayedLoss{5, 6, 3}, "09 0405 0806 0c03"},
-      {Padding{}, "0a"}};
+      {Padding{}, "0a"},
+      {GrantRenewal{1, to_payload("a")}, "0b0401090161"},
+      {GrantAnswer{1, GrantError::expired}, "0c04010807"}};
   for (const auto& [message, text] : cases) {
     const wire::Bytes expected_bytes = parse_hex(text);
     EXPECT_EQ(encode_control_message(message), expected_bytes) << text;

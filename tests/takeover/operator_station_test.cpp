@@ -42,8 +42,10 @@ class RecordingStation final : public api::InternalStation {
   [[nodiscard]] LinkId get_link_id(PeerId gateway) const override {
     return LinkId{static_cast<std::uint32_t>(gateway)};
   }
-  [[nodiscard]] LinkStatus get_link_status(LinkId /*link*/) const override {
-    return {.rtt = kLinkRtt};
+  [[nodiscard]] LinkStatus get_link_status(LinkId link) const override {
+    return {.rtt = kLinkRtt,
+            .has_grant = has_grant,
+            .grant_error = grant_errors.at(static_cast<std::size_t>(link))};
   }
   [[nodiscard]] std::string describe_network_fault() const override { return {}; }
   SendResult send_batch(LinkId link, Batch batch, const SendOptions& /*options*/) override {
@@ -56,9 +58,12 @@ class RecordingStation final : public api::InternalStation {
                    std::uint64_t /*count*/) override {}
   void set_relay_delay(Duration /*delay*/) override {}
   void inherit_paths(LinkId /*link*/, LinkId /*previous*/) override {}
+  void set_credential(Payload /*credential*/) override {}
 
   std::vector<Message> messages;
   SendId next_send_id = 0;
+  bool has_grant = false;
+  std::array<GrantError, kGatewayCount> grant_errors{};
 
  private:
   const TimePoint& now_;
@@ -295,6 +300,60 @@ TEST_F(OperatorStationTest, ObserverReadsCommandsAboveOffsetAndAsksForKeyframeWi
       1,
       RelayedDatagram{get_stream_id("r1", InstanceId{1}), {.channel = 2}, to_payload("drive"), 1});
   EXPECT_THAT(host.deliveries, ElementsAre("drive"));
+}
+
+TEST_F(OperatorStationTest, RenewalIsRepeatedOnEachConnectionUntilItsGatewayAcceptsIt) {
+  const auto list_renewed_links = [this] {
+    endpoint.messages.clear();
+    station.handle_tick(now += 3s);
+    std::vector<std::uint32_t> links;
+    for (const RecordingStation::Message& message : endpoint.messages) {
+      EXPECT_EQ(to_text(decode_message_as<GrantRenewal>(message.bytes).value().credential), "new");
+      links.push_back(message.link);
+    }
+    return links;
+  };
+  station.renew_credential(to_payload("old"));
+  station.renew_credential(to_payload("new"));
+  EXPECT_THAT(list_renewed_links(), IsEmpty());  // No gateway has announced the capability.
+  endpoint.has_grant = true;
+  receive_message(0, GrantAnswer{2});
+  receive_message(1, GrantAnswer{1});
+  receive_message(2, GrantAnswer{2, GrantError::not_yet_valid});
+  EXPECT_THAT(list_renewed_links(), ElementsAre(1, 2, 3));
+  station.handle_event({PeerId{0}, 2, Connected{}});
+  EXPECT_THAT(list_renewed_links(), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(OperatorStationTest, OnlyRefusalThatFollowsLossOfAllGatewaysEndsTakeover) {
+  const auto refuse_grant = [this] {
+    endpoint.grant_errors[0] = GrantError::expired;
+    station.handle_event({PeerId{0}, 2, Rejected{}});
+    station.handle_tick(now += kTickInterval);
+    station.handle_tick(now += 2s);
+  };
+  drive_robot(kFirst);
+  station.handle_event({PeerId{0}, 1, Reset{ResetReason::revoked}});
+  refuse_grant();  // This gateway's clock is wrong.
+  for (std::uint32_t link = 1; link < kGatewayCount; ++link) {
+    station.handle_event({PeerId{link}, 1, Reset{ResetReason::timeout}});
+  }
+  run_tick();
+  station.handle_tick(now += 10s);
+  EXPECT_EQ(get_access(kFirst).lease, AccessState::pending);
+  refuse_grant();
+  EXPECT_THAT(list_events<AccessChange>(kFirst).back().error, HasSubstr("the grant has expired"));
+  EXPECT_EQ(list_events<AccessChange>(kFirst).back().lease, AccessState::none);
+}
+
+TEST_F(OperatorStationTest, HolderRecognizesDigestOfItsSessionAndNoOther) {
+  drive_robot(kFirst);
+  for (const PeerId robot : {kFirst, kSecond}) {
+    receive_status(kFirst, {.remaining_time = 3s,
+                            .operator_name = "a",
+                            .session_digest = get_session_digest(get_session(robot))});
+    EXPECT_EQ(send_command(kFirst).has_value(), robot == kFirst);
+  }
 }
 
 TEST_F(OperatorStationTest, RefusesMoreRobotsThanAGatewayServes) {

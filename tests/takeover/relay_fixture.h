@@ -99,6 +99,9 @@ class FakeGateway : public api::InternalGateway {
   [[nodiscard]] const Peer* get_peer(PeerId peer) const override {
     return &peers_.at(static_cast<std::size_t>(peer));
   }
+  [[nodiscard]] const Grant* find_grant(PeerId peer) const override {
+    return grants.contains(peer) ? &grants.at(peer) : nullptr;
+  }
   [[nodiscard]] TimePoint get_time() const override { return now; }
 
   void record_event(std::optional<PeerId> /*peer*/, const EventRecord& record) override {
@@ -114,6 +117,8 @@ class FakeGateway : public api::InternalGateway {
               (override));
   MOCK_METHOD(std::optional<ConnectionStatistics>, sample_statistics, (PeerId), (override));
   MOCK_METHOD(std::optional<LinkUsage>, sample_link_usage, (const LinkUsage*), (override));
+  MOCK_METHOD(void, set_credential_verifier, (gateway::SharedCredentialVerifier), (override));
+  MOCK_METHOD(GrantError, renew_grant, (PeerId, Payload), (override));
   MOCK_METHOD(void, set_readiness, (const ChannelReadiness&), (override));
   MOCK_METHOD(gateway::ServiceStates, get_service_states, (), (const, override));
   MOCK_METHOD(RobotCounters, get_robot_totals, (), (const, override));
@@ -163,6 +168,7 @@ class FakeGateway : public api::InternalGateway {
   std::optional<PeerId> backlogged_robot;
   DownlinkSource downlink_source = DownlinkSource::applications;
   SendId next_send_id = 0;
+  std::map<PeerId, Grant> grants;
 
  private:
   std::vector<Peer> peers_{{"r1"},
@@ -170,7 +176,9 @@ class FakeGateway : public api::InternalGateway {
                            {"alice", {}, PeerRole::operator_station},
                            {"bob", {}, PeerRole::operator_station},
                            {"sue", {}, PeerRole::supervisor},
-                           {"olga", {}, PeerRole::observer}};
+                           {"olga", {}, PeerRole::observer},
+                           {"alice#01", {}, PeerRole::operator_station},
+                           {"alice#02", {}, PeerRole::operator_station}};
 };
 
 class FakeBus final : public WorkerBus {

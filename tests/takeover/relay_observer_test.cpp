@@ -203,7 +203,7 @@ TEST_F(ObserverTest, RequestForAbsentRobotReachesNoOtherWorker) {
   handle_delivery(make_delivery(kObserver, kControlChannel, bytes));
   EXPECT_THAT(queues, testing::Each(IsEmpty()));
   EXPECT_THAT(operator_side.sent.at(0).decode_message<GatewayAnswer>(),
-              testing::FieldsAre(RequestProgress::elsewhere, false, "r2"));
+              testing::FieldsAre(RequestProgress::elsewhere, false, "r2", false));
 }
 
 TEST_F(ObserverTest, ParkedRequestSubscribesWhenRobotArrives) {

@@ -56,6 +56,10 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     handle_session_timeouts(now);
     load_.handle_timeout(now);
     listener_.handle_timeout(now, get_counters());
+    for (const PeerId holder : robots_.get_holders().take_ended_holders(now)) {
+      revoke_peer(now, holder);
+    }
+    robots_.remove_idle_holders(now, get_sessions());
     if (!is_closing()) {
       rebalancer_.handle_timeout(now);
     } else if (now >= drain_deadline_) {
@@ -80,7 +84,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
     return std::min({BasicCore::get_next_timeout(), load_.get_next_timeout(),
-                     listener_.get_next_timeout(),
+                     listener_.get_next_timeout(), robots_.get_holders().get_next_timeout(),
                      is_closing() ? drain_deadline_ : rebalancer_.get_next_timeout()});
   }
 
@@ -209,14 +213,36 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     robots_.set_directory(directory);
     for (const PeerChange& change : changes) {
       robots_.apply_change(change);
-      if (const PeerId robot = change.peer; !change.is_authorized) {
-        listener_.cancel_handshake(robot);
-        for (const ConnectionId id :
-             {robots_[robot].destination.connection_id, robots_[robot].standby_id}) {
-          get_sessions().abort_session(now, id, ResetReason::revoked);
-        }
+      if (!change.is_authorized) {
+        revoke_peer(now, change.peer);
       }
     }
+  }
+
+  void set_credential_verifier(TimePoint now, SharedCredentialVerifier verifier) override {
+    robots_.get_holders().set_verifier(now, std::move(verifier));
+  }
+
+  [[nodiscard]] const Grant* find_grant(PeerId peer) const override {
+    return robots_.get_holders().find_grant(peer);
+  }
+
+  GrantError renew_grant(TimePoint now, PeerId peer, Payload credential) override {
+    const Grant* const previous = find_grant(peer);
+    if (previous == nullptr) {
+      return GrantError::expired;
+    }
+    const auto grant =
+        robots_.get_holders().verify_credential(credential, robots_.get_identity(peer).public_key);
+    if (!grant) {
+      return grant.error();
+    }
+    if (grant->name == previous->name) {
+      robots_.get_holders().set_grant(now, peer, *grant);
+    } else {
+      revoke_peer(now, peer);  // Its next handshake makes it another peer.
+    }
+    return GrantError::none;
   }
 
   void publish_gateway_list(TimePoint now, const membership::SignedList& list) override {
@@ -298,6 +324,14 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   void complete_totals(Statistics& totals) const {
     totals.gateway_list_version = publisher_.get_list_id().version;
     totals.throttled_connections = load_.get_throttled_count();
+  }
+
+  void revoke_peer(TimePoint now, PeerId peer) {
+    listener_.cancel_handshake(peer);
+    for (const ConnectionId id :
+         {robots_[peer].destination.connection_id, robots_[peer].standby_id}) {
+      get_sessions().abort_session(now, id, ResetReason::revoked);
+    }
   }
 
   void activate_standby(TimePoint now, RobotRecord& robot) {

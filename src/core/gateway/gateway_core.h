@@ -11,6 +11,7 @@
 #include "base/random_source.h"
 #include "base/robot_counters.h"
 #include "core/endpoint/endpoint_core.h"
+#include "core/gateway/credential_verifier.h"
 #include "core/gateway/epoch_history.h"
 #include "core/gateway/peer_directory.h"
 #include "core/gateway/service_states.h"
@@ -79,6 +80,9 @@ class GatewayCore : public endpoint::EndpointCore {
   /// See api::InternalGateway.
   virtual void change_peers(TimePoint now, const SharedPeerDirectory& directory,
                             std::span<const PeerChange> changes) = 0;
+  virtual void set_credential_verifier(TimePoint now, SharedCredentialVerifier verifier) = 0;
+  [[nodiscard]] virtual const Grant* find_grant(PeerId peer) const = 0;
+  [[nodiscard]] virtual GrantError renew_grant(TimePoint now, PeerId peer, Payload credential) = 0;
   [[nodiscard]] virtual std::optional<ConnectionStatistics> sample_statistics(TimePoint now,
                                                                               PeerId robot) = 0;
   [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;

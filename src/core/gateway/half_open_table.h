@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/grant.h"
 #include "base/rate_limiter.h"
 #include "core/endpoint/session.h"
 #include "core/handshake/handshake_packets.h"
@@ -25,6 +26,7 @@ struct HalfOpenHandshake {
   handshake::NoiseMessage response{};
   /// The host whose cookie admitted the Request beyond its robot's rate limit, if any.
   SocketAddress validated_host;
+  std::optional<Grant> grant;  ///< It takes effect with the confirmation.
   TimePoint expiry_time;
   RateLimiter packet_limiter;
   bool is_confirmed = false;

@@ -19,6 +19,8 @@ constexpr RateLimit kLaggingPingLimit{.events_per_second = 2000, .burst_size = 5
 constexpr RateLimit kRobotHandshakeLimit{.events_per_second = 10, .burst_size = 10};
 /// Forged Requests can exhaust that limit. A host that returns a cookie may have this many more.
 constexpr std::size_t kMaxHandshakesPerHost = 4;
+/// Two signatures cost about as much as two handshakes. So these take at most 30% of a worker.
+constexpr int kCredentialRequestCost = 4;
 /// A robot whose clock is right, and which connects this soon after its start, needs no new epoch.
 constexpr Epoch kMaxFirstEpochAgeMs = 500;
 /// A robot without coverage consumes this many epochs in over four days.
@@ -100,17 +102,20 @@ std::optional<DropReason> Listener::handle_packet(TimePoint now, const ReceivedP
 
 void Listener::handle_timeout(TimePoint now, DatagramCounters& counters) {
   half_open_.remove_expired_handshakes(now);
-  while (auto request = load_.get_request_pacer().poll_request(now)) {
-    const ReceivedPacket packet{request->route, now, request->bytes};
-    if (const auto reason =
-            handle_request({now, packet, *wire::parse_packet(packet.bytes), true})) {
-      ++counters.dropped[static_cast<std::size_t>(*reason)];
+  for (load::RequestPacer* const pacer : {&load_.get_request_pacer(), &credential_pacer_}) {
+    while (auto request = pacer->poll_request(now)) {
+      const ReceivedPacket packet{request->route, now, request->bytes};
+      if (const auto reason =
+              handle_request({now, packet, *wire::parse_packet(packet.bytes), true})) {
+        ++counters.dropped[static_cast<std::size_t>(*reason)];
+      }
     }
   }
 }
 
 TimePoint Listener::get_next_timeout() const {
-  return std::min(half_open_.get_next_expiry_time(), load_.get_request_pacer().get_next_timeout());
+  return std::min({half_open_.get_next_expiry_time(), load_.get_request_pacer().get_next_timeout(),
+                   credential_pacer_.get_next_timeout()});
 }
 
 void Listener::set_searched(PeerId robot, bool is_searched) {
@@ -167,15 +172,15 @@ std::optional<DropReason> Listener::handle_new_request(const Input& input) {
         input, handshake::encode_rejection(header, {handshake::RejectionCode::unauthorized}));
     return DropReason::unauthenticated;
   }
-  if (!input.is_deferred && !charge_budget(input)) {
+  const Limiters limiters = select_limiters(input);
+  if (!input.is_deferred && !charge_budget(input, limiters)) {
     return DropReason::rate_limited;
   }
-  if (!input.is_deferred && load_.get_request_pacer().is_busy(input.now)) {
-    return load_.get_request_pacer().defer_request(input.packet)
-               ? std::nullopt
-               : std::optional{DropReason::rate_limited};
+  if (!input.is_deferred && limiters.pacer.is_busy(input.now)) {
+    return limiters.pacer.defer_request(input.packet) ? std::nullopt
+                                                      : std::optional{DropReason::rate_limited};
   }
-  load_.get_request_pacer().charge_handshake(input.now);
+  limiters.pacer.charge_handshake(input.now, limiters.cost);
   crypto::NoiseResponder noise{content->cipher, handshake::make_prologue(header.connection_id),
                                key->key_pair};
   const auto opened = handshake::open_request(noise, content->message);
@@ -237,11 +242,24 @@ std::optional<DropReason> Listener::handle_ping(const Input& input) {
   return std::nullopt;
 }
 
-bool Listener::charge_budget(const Input& input) {
+Listener::Limiters Listener::select_limiters(const Input& input) {
+  if (handshake::find_sealed_credential(input.packet.bytes, input.view).empty()) {
+    return {load_.get_handshake_budget(), load_.get_request_pacer()};
+  }
+  if (!credential_budget_) {
+    credential_budget_.emplace(random_);
+  }
+  if (load_.get_request_pacer().is_lagging(input.now)) {
+    credential_pacer_.handle_lag(input.now);
+  }
+  return {*credential_budget_, credential_pacer_, kCredentialRequestCost};
+}
+
+bool Listener::charge_budget(const Input& input, const Limiters& limiters) {
   const SocketAddress& source = input.packet.route.remote;
   const bool has_valid_cookie = cookies_.verify_cookie(input.now, source, input.view).has_value();
-  const auto decision = load_.get_handshake_budget().admit_request(
-      input.now, source, has_valid_cookie, load_.get_request_pacer().get_queue_size());
+  const auto decision = limiters.budget.admit_request(
+      input.now, source, has_valid_cookie, limiters.pacer.get_queue_size(), limiters.cost);
   if (decision == load::HandshakeBudget::Decision::demand_cookie) {
     demand_cookie(input);
   }
@@ -257,18 +275,40 @@ void Listener::demand_cookie(const Input& input) {
                                         {.type = wire::OptionType::init_cookie, .body = cookie}));
 }
 
-std::optional<DropReason> Listener::admit_robot(const Input& input,
-                                                const AuthenticatedRequest& request) {
+Result<PeerId, handshake::Rejection> Listener::authorize_sender(const Input& input,
+                                                                AuthenticatedRequest& request) {
+  const PublicKey& key = request.content.robot_key;
+  if (const auto peer = robots_.find_by_key(key)) {
+    return *peer;
+  }
+  const auto sealed_credential = handshake::find_sealed_credential(input.packet.bytes, input.view);
+  if (sealed_credential.empty()) {
+    return tl::unexpected{handshake::Rejection{handshake::RejectionCode::unauthorized}};
+  }
+  auto grant = robots_.get_holders().verify_credential(
+      handshake::open_credential(request.content.payload.header_key, sealed_credential), key);
+  if (!grant) {
+    return tl::unexpected{handshake::Rejection{.grant_error = grant.error()}};
+  }
+  request.grant = std::move(*grant);
+  if (const auto peer = robots_.get_holders().find_or_add_holder(input.now, *request.grant, key)) {
+    return *peer;
+  }
+  return tl::unexpected{handshake::Rejection{handshake::RejectionCode::full}};
+}
+
+std::optional<DropReason> Listener::admit_robot(const Input& input, AuthenticatedRequest request) {
   const handshake::RequestPayload& payload = request.content.payload;
   const auto send_rejection = [&](const handshake::Rejection& rejection) {
     handshake::HandshakePacket reply = handshake::encode_rejection(input.view.header, rejection);
     handshake::append_mac(payload.header_key, reply);
     replies_.push_reply(input.packet, reply);
   };
-  const auto robot = robots_.find_by_key(request.content.robot_key);
+  const auto robot = authorize_sender(input, request);
   if (!robot) {
-    send_rejection({handshake::RejectionCode::unauthorized});
-    return DropReason::unauthorized_key;
+    send_rejection(robot.error());
+    return robot.error().code == handshake::RejectionCode::full ? DropReason::gateway_full
+                                                                : DropReason::unauthorized_key;
   }
   if (!request.content.is_supported) {
     send_rejection({handshake::RejectionCode::unsupported});
@@ -360,7 +400,10 @@ std::optional<Epoch> Listener::find_epoch_to_exceed(PeerId peer,
   RobotRecord& robot = robots_.find_or_create_record(peer);
   Epoch clock_epoch = 0;
   if (epoch_history_ != nullptr) {
-    robot.highest_epoch = epoch_history_->get_highest_epoch(robots_.get_identity(peer).public_key);
+    if (!GrantHolders::is_holder_id(peer)) {
+      robot.highest_epoch =
+          epoch_history_->get_highest_epoch(robots_.get_identity(peer).public_key);
+    }
     clock_epoch = payload.is_epoch_unverified ? epoch_history_->read_clock_epoch() : Epoch{};
   }
   if (payload.epoch > robot.highest_epoch && payload.epoch + kMaxFirstEpochAgeMs >= clock_epoch) {
@@ -388,9 +431,10 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
     id = handshake::draw_connection_id(handshake::get_steering_byte(header.connection_id), random_);
   } while (sessions_.contains(id) || half_open_.find_by_connection_id(id) != nullptr);
 
+  handshake::ResponsePayload answer{id, request.key.compute_reset_token(id)};
+  answer.capabilities[wire::kGrantCapability] = request.grant.has_value();
   handshake::NoiseMessage response{};
-  const auto secret = handshake::seal_response(
-      request.noise, {id, request.key.compute_reset_token(id)}, response, random_);
+  const auto secret = handshake::seal_response(request.noise, answer, response, random_);
   connection::ConnectionConfig config{
       .transfer = {.peer = robot,
                    .epoch = payload.epoch,
@@ -421,7 +465,7 @@ void Listener::accept_request(const Input& input, const AuthenticatedRequest& re
   setup.config.transfer.is_relay_leg = setup.is_operator;
   send_response(
       input, half_open_.add_handshake(input.now, {header.connection_id, setup, payload.header_key,
-                                                  response, validated_host}));
+                                                  response, validated_host, request.grant}));
 }
 
 void Listener::send_response(const Input& input, const HalfOpenHandshake& handshake) {
@@ -460,6 +504,9 @@ std::optional<DropReason> Listener::handle_confirmation(const Input& input,
   }
   // The robot has the new keys, so its Request was neither replayed nor forged.
   RobotRecord& robot = robots_.find_or_create_record(setup.config.transfer.peer);
+  if (handshake.grant) {
+    robots_.get_holders().set_grant(now, setup.config.transfer.peer, *handshake.grant);
+  }
   record_epoch(setup.config.transfer.peer, setup.config.transfer.epoch);
   sessions_.abort_session(now, std::exchange(robot.standby_id, id), ResetReason::superseded);
   arrived_peers_.insert(setup.config.transfer.peer);
@@ -477,7 +524,8 @@ void Listener::record_epoch(PeerId peer, Epoch epoch) {
     return;
   }
   robot.highest_epoch = epoch;
-  if (epoch_history_ != nullptr) {
+  // The history would grow with every page of a console. The clock covers a lost counter.
+  if (epoch_history_ != nullptr && !GrantHolders::is_holder_id(peer)) {
     epoch_history_->record_epoch(robots_.get_identity(peer).public_key, epoch);
   }
 }

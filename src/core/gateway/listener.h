@@ -14,7 +14,7 @@ namespace mpdgram::gateway {
 
 /// Handles a gateway's packets that belong to no session: it answers Requests, opens a standby
 /// session when a robot confirms its keys, and resets unknown connections. Checks run from cheapest
-/// to most expensive, and only an authorized robot's Request creates state.
+/// to most expensive, and only an authorized peer's Request creates state.
 class Listener {
  public:
   /// All but `config` must outlive the listener.
@@ -56,6 +56,13 @@ class Listener {
     const subflow::FeatureNegotiation& features;
     crypto::NoiseResponder& noise;
     const handshake::OpenedRequest& content;
+    std::optional<Grant> grant;  ///< Set if it admits the sender.
+  };
+  /// What limits the rate of one kind of Requests.
+  struct Limiters {
+    load::HandshakeBudget& budget;
+    load::RequestPacer& pacer;
+    int cost = 1;
   };
 
   std::optional<DropReason> handle_request(const Input& input);
@@ -64,9 +71,14 @@ class Listener {
                                                     HalfOpenHandshake& handshake);
   std::optional<DropReason> handle_probe(const Input& input);
   std::optional<DropReason> handle_ping(const Input& input);
-  [[nodiscard]] bool charge_budget(const Input& input);
+  /// Requests with a credential have their own, so that no number of them delays a robot.
+  [[nodiscard]] Limiters select_limiters(const Input& input);
+  [[nodiscard]] bool charge_budget(const Input& input, const Limiters& limiters);
   void demand_cookie(const Input& input);
-  std::optional<DropReason> admit_robot(const Input& input, const AuthenticatedRequest& request);
+  /// A file that lists the key decides, and otherwise the credential. Sets `request.grant`.
+  [[nodiscard]] Result<PeerId, handshake::Rejection> authorize_sender(
+      const Input& input, AuthenticatedRequest& request);
+  std::optional<DropReason> admit_robot(const Input& input, AuthenticatedRequest request);
   /// Updates the highest epoch of `robot`. Returns nothing unless the epoch of `payload` is stale.
   [[nodiscard]] std::optional<Epoch> find_epoch_to_exceed(PeerId peer,
                                                           const handshake::RequestPayload& payload);
@@ -103,6 +115,8 @@ class Listener {
   bool is_accepting_ = true;
   handshake::CookieIssuer cookies_;
   HalfOpenTable half_open_;
+  std::optional<load::HandshakeBudget> credential_budget_;  ///< From the first such Request on.
+  load::RequestPacer credential_pacer_;
   RateLimiter reply_limiter_;
   RateLimiter ping_limiter_;
   handshake::ReplyQueue replies_;

@@ -20,6 +20,17 @@ void RobotRegistry::apply_change(const PeerChange& change) {
   is_enabled_[static_cast<std::size_t>(change.peer)] = change.is_authorized;
 }
 
+void RobotRegistry::remove_idle_holders(TimePoint now, const endpoint::SessionTable& sessions) {
+  const auto has_connection = [&](PeerId peer) {
+    const RobotRecord& record = (*this)[peer];
+    return sessions.contains(record.destination.connection_id) ||
+           sessions.contains(record.standby_id);
+  };
+  for (const PeerId peer : holders_.remove_idle_holders(now, has_connection)) {
+    records_.erase(peer);
+  }
+}
+
 std::optional<PeerId> RobotRegistry::find_by_key(const PublicKey& key) const {
   const auto robot = directory_->find_by_key(key);
   return robot && is_authorized(*robot) ? robot : std::nullopt;
@@ -32,7 +43,7 @@ std::optional<PeerId> RobotRegistry::find_by_name(std::string_view name) const {
 
 RobotRecord& RobotRegistry::find_or_create_record(PeerId robot) {
   const auto [entry, is_new] = records_.try_emplace(robot);
-  if (is_new) {
+  if (is_new && !GrantHolders::is_holder_id(robot)) {
     // The epochs belong to the key, whatever its name.
     for (auto earlier = directory_->get_predecessor(robot); earlier;
          earlier = directory_->get_predecessor(*earlier)) {

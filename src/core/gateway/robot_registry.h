@@ -5,6 +5,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "core/endpoint/basic_core.h"
+#include "core/gateway/grant_holders.h"
 #include "core/gateway/peer_directory.h"
 
 namespace mpdgram::gateway {
@@ -24,7 +25,8 @@ struct RobotRecord {
   ConnectionId standby_id{};
 };
 
-/// One worker's view of a PeerDirectory, with a RobotRecord for each robot that needs one.
+/// One worker's view of a PeerDirectory and its GrantHolders, with a RobotRecord for each peer that
+/// needs one.
 class RobotRegistry {
  public:
   explicit RobotRegistry(SharedPeerDirectory directory);
@@ -35,18 +37,29 @@ class RobotRegistry {
   void set_directory(SharedPeerDirectory directory);
   void apply_change(const PeerChange& change);
 
-  /// These two find only authorized robots.
+  [[nodiscard]] GrantHolders& get_holders() { return holders_; }
+  [[nodiscard]] const GrantHolders& get_holders() const { return holders_; }
+  /// Removes what GrantHolders::remove_idle_holders returns.
+  void remove_idle_holders(TimePoint now, const endpoint::SessionTable& sessions);
+
+  /// These two find only authorized peers of the directory.
   [[nodiscard]] std::optional<PeerId> find_by_key(const PublicKey& key) const;
   [[nodiscard]] std::optional<PeerId> find_by_name(std::string_view name) const;
 
   [[nodiscard]] bool contains(PeerId robot) const {
-    return static_cast<std::size_t>(robot) < directory_->size();
+    return static_cast<std::size_t>(robot) < directory_->size() ||
+           holders_.find_identity(robot) != nullptr;
   }
   [[nodiscard]] bool is_authorized(PeerId robot) const {
-    return directory_->is_authorized(robot) && is_enabled_[static_cast<std::size_t>(robot)];
+    return GrantHolders::is_holder_id(robot)
+               ? holders_.find_grant(robot) != nullptr
+               : directory_->is_authorized(robot) && is_enabled_[static_cast<std::size_t>(robot)];
   }
-  /// The references of these three stay valid for the life of the registry.
-  [[nodiscard]] const Peer& get_identity(PeerId robot) const { return directory_->get_peer(robot); }
+  /// The references of these three stay valid for as long as the registry contains `robot`.
+  [[nodiscard]] const Peer& get_identity(PeerId robot) const {
+    return GrantHolders::is_holder_id(robot) ? *holders_.find_identity(robot)
+                                             : directory_->get_peer(robot);
+  }
   [[nodiscard]] RobotRecord& find_or_create_record(PeerId robot);
   /// Returns a record with default values if `robot` has none.
   const RobotRecord& operator[](PeerId robot) const;
@@ -54,6 +67,7 @@ class RobotRegistry {
  private:
   SharedPeerDirectory directory_;
   std::vector<bool> is_enabled_;  ///< By PeerId: the state after the applied changes.
+  GrantHolders holders_;
   absl::node_hash_map<PeerId, RobotRecord> records_;
   RobotRecord default_record_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/crypto/aead.h"
 #include "core/wire/field_codec.h"
 
 namespace mpdgram::handshake {
@@ -88,6 +89,12 @@ std::optional<std::uint32_t> read_noise_message(const wire::PacketView& view,
   message.assign(key->key_data.begin(), key->key_data.end());
   std::ranges::copy(body->subspan(prefix.size()), std::back_inserter(message));
   return key->connection_identifier;
+}
+
+/// A handshake has one credential, so the nonce is always 0.
+crypto::Aead derive_credential_key(const crypto::Secret& header_key) {
+  return {crypto::Cipher::chacha20_poly1305,
+          crypto::derive_secret(header_key.bytes, "mpdgram credential")};
 }
 
 }  // namespace
@@ -234,9 +241,39 @@ TimePoint read_issue_time(const Cookie& cookie) {
   return TimePoint{Duration{wire::ByteReader{cookie}.read_integer<Duration::rep>()}};
 }
 
+std::vector<std::byte> seal_credential(const crypto::Secret& header_key,
+                                       crypto::ByteView credential) {
+  std::vector<std::byte> message(credential.size() + crypto::kTagSize);
+  std::ranges::copy(credential, message.begin());
+  derive_credential_key(header_key).seal(0, {}, message);
+  return message;
+}
+
+crypto::ByteView find_sealed_credential(crypto::ByteView request, const wire::PacketView& view) {
+  const crypto::ByteView payload = request.subspan(view.header_size);
+  return payload.first(payload.size() - std::min(payload.size(), 2 * crypto::kTagSize));
+}
+
+std::vector<std::byte> open_credential(const crypto::Secret& header_key,
+                                       crypto::ByteView sealed_credential) {
+  std::vector<std::byte> message{sealed_credential.begin(), sealed_credential.end()};
+  if (message.size() < crypto::kTagSize ||
+      !derive_credential_key(header_key).open(0, {}, message)) {
+    return {};
+  }
+  message.resize(message.size() - crypto::kTagSize);
+  return message;
+}
+
+std::size_t append_mac(const crypto::Secret& key, std::span<std::byte> buffer, std::size_t size) {
+  std::ranges::copy(crypto::compute_mac(key, {buffer.first(size)}), buffer.subspan(size).begin());
+  return size + crypto::kTagSize;
+}
+
 void append_mac(const crypto::Secret& key, HandshakePacket& packet) {
-  const auto mac = crypto::compute_mac(key, {crypto::ByteView{packet.data(), packet.size()}});
-  std::ranges::copy(mac, std::back_inserter(packet));
+  const std::size_t size = packet.size();
+  packet.resize(size + crypto::kTagSize);
+  (void)append_mac(key, {packet.data(), packet.size()}, size);
 }
 
 bool has_valid_mac(const crypto::Secret& key, crypto::ByteView packet) {

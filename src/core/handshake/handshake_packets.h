@@ -8,6 +8,7 @@
 #include "core/handshake/handshake_payloads.h"
 #include "core/handshake/list_offer.h"
 #include "core/subflow/feature_negotiation.h"
+#include "core/wire/base_schemas.h"
 #include "core/wire/multipath_options.h"
 
 namespace mpdgram::handshake {
@@ -48,15 +49,17 @@ constexpr wire::EnumRange<RejectionCode> get_enum_range(RejectionCode /*value*/)
 
 struct Rejection {
   RejectionCode code = RejectionCode::unauthorized;
-  Epoch highest_epoch = 0;           ///< For `stale_epoch`: the robot must exceed it.
-  ListOffer list_offer;              ///< For `list_query`.
-  std::uint16_t retry_delay_ms = 0;  ///< For `retry`: when to repeat the Request.
+  Epoch highest_epoch = 0;                    ///< For `stale_epoch`: the robot must exceed it.
+  ListOffer list_offer;                       ///< For `list_query`.
+  std::uint16_t retry_delay_ms = 0;           ///< For `retry`: when to repeat the Request.
+  GrantError grant_error = GrantError::none;  ///< For `unauthorized`, if there was a credential.
 
   [[nodiscard]] bool is_valid() const { return highest_epoch <= kMaxRememberedEpoch; }
   using Fields =
       wire::FieldList<wire::Field<1, &Rejection::code>, wire::Field<2, &Rejection::highest_epoch>,
                       wire::Field<3, &Rejection::list_offer>,
-                      wire::Field<4, &Rejection::retry_delay_ms>>;
+                      wire::Field<4, &Rejection::retry_delay_ms>,
+                      wire::Field<5, &Rejection::grant_error>>;
 };
 
 /// Returns the MP_KEY option whose key data is the start of `noise_message`.
@@ -103,6 +106,19 @@ struct Rejection {
 /// Returns when `cookie` was issued, on the gateway's clock.
 [[nodiscard]] TimePoint read_issue_time(const Cookie& cookie);
 
+/// An operator's credential is encrypted, between the header of its Request and the two MACs.
+[[nodiscard]] std::vector<std::byte> seal_credential(const crypto::Secret& header_key,
+                                                     crypto::ByteView credential);
+/// Returns no bytes if `request` has no credential.
+[[nodiscard]] crypto::ByteView find_sealed_credential(crypto::ByteView request,
+                                                      const wire::PacketView& view);
+/// Returns no bytes if `sealed_credential` is not authentic.
+[[nodiscard]] std::vector<std::byte> open_credential(const crypto::Secret& header_key,
+                                                     crypto::ByteView sealed_credential);
+
+/// Writes the MAC of the first `size` bytes of `buffer` after them, and returns the new size.
+[[nodiscard]] std::size_t append_mac(const crypto::Secret& key, std::span<std::byte> buffer,
+                                     std::size_t size);
 /// Appends a MAC of all of `packet`.
 void append_mac(const crypto::Secret& key, HandshakePacket& packet);
 /// Returns true if `packet` ends with the MAC of its other bytes.

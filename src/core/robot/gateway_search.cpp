@@ -130,6 +130,15 @@ void GatewaySearch::handle_path_change(TimePoint now) {
   }
 }
 
+void GatewaySearch::handle_new_credential(TimePoint now) {
+  grant_error_ = GrantError::none;
+  if (is_active()) {
+    retry_times_.clear();
+    candidates_.clear();
+    postpone_candidates(now);
+  }
+}
+
 void GatewaySearch::set_gateways(TimePoint now, std::span<const KnownGateway> gateways) {
   gateways_.set_gateways(gateways);
   update_cycles();
@@ -394,7 +403,8 @@ GatewaySearch::Candidate& GatewaySearch::add_candidate(TimePoint now, PeerId gat
   const Duration timeout = is_slow ? kSlowAttemptTimeout : kSilentAttemptTimeout;
   const RequestOptions options{.migration_offer = make_migration_offer(gateway),
                                .is_epoch_unverified = is_epoch_unverified_,
-                               .instance = config_.instance};
+                               .instance = config_.instance,
+                               .credential = config_.credential};
   candidates_.push_back(
       {.attempt{key_pair_, identity, config_.get_cipher(), config, random_, options},
        .start_time = now,
@@ -436,6 +446,7 @@ void GatewaySearch::remove_candidate(TimePoint now, CandidateIterator candidate)
 
 void GatewaySearch::handle_rejection(TimePoint now, CandidateIterator candidate,
                                      const handshake::Rejection& rejection) {
+  grant_error_ = rejection.grant_error;
   switch (rejection.code) {
     case handshake::RejectionCode::unauthorized:
       reject_candidate(now, candidate, RejectionReason::unauthorized);
@@ -496,6 +507,7 @@ std::optional<endpoint::SessionSetup> GatewaySearch::handle_acceptance(
     return std::nullopt;
   }
   is_epoch_unverified_ = false;
+  grant_error_ = GrantError::none;
   candidate->has_reply = true;
   candidate->round_time = kNever;
   candidate->prober.handle_answer(now, path_id, 0, acceptance.setup.first_subflow.send_time);

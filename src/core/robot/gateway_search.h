@@ -80,6 +80,10 @@ class GatewaySearch {
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
   [[nodiscard]] TimePoint get_next_timeout() const;
   [[nodiscard]] Epoch get_latest_epoch() const { return next_epoch_ - 1; }
+  /// Returns why the latest authentic answer has refused `config.credential`, if it has.
+  [[nodiscard]] GrantError get_grant_error() const { return grant_error_; }
+  /// Forgets the refusals of the previous `config.credential`.
+  void handle_new_credential(TimePoint now);
   void set_epoch_limit(Epoch limit) { epoch_limit_ = limit; }
   [[nodiscard]] FailoverEvidence get_evidence() const {
     return (candidates_.empty() ? CandidateProber{} : candidates_.front().prober).get_evidence();
@@ -155,6 +159,7 @@ class GatewaySearch {
   Epoch next_epoch_;
   Epoch epoch_limit_ = UINT64_MAX;
   bool is_epoch_unverified_;
+  GrantError grant_error_ = GrantError::none;
 };
 
 }  // namespace mpdgram::robot

@@ -24,6 +24,9 @@ HandshakeAttempt::HandshakeAttempt(const crypto::KeyPair& robot_key, const Peer&
       noise_, {config.epoch, config.policy.profile, config.policy.weight, header_key_,
                options.migration_offer, get_software_version(), options.is_epoch_unverified,
                wire::get_own_capabilities(), options.instance});
+  if (!options.credential.empty()) {
+    sealed_credential_ = handshake::seal_credential(header_key_, options.credential);
+  }
 }
 
 void HandshakeAttempt::start_round(const LocalPaths& paths) {
@@ -54,25 +57,23 @@ std::optional<Transmit> HandshakeAttempt::poll_transmit(TimePoint now,
   }
   Request& request = requests_[sent_count_];
   request.send_time = now;
-  const auto packet = encode_packet(request, initial_number_ + sent_count_);
-  std::ranges::copy(packet, buffer.begin());
-  ++sent_count_;
-  return Transmit{request.route, packet.size()};
+  return Transmit{request.route, encode_packet(request, initial_number_ + sent_count_++, buffer)};
 }
 
-handshake::HandshakePacket HandshakeAttempt::encode_packet(const Request& request,
-                                                           PacketNumber number) {
+std::size_t HandshakeAttempt::encode_packet(const Request& request, PacketNumber number,
+                                            std::span<std::byte> buffer) {
   if (request.probe_round > 0) {
-    auto probe = handshake::encode_probe(request_id_, number);
-    handshake::append_mac(header_key_, probe);
-    return probe;
+    const auto probe = handshake::encode_probe(request_id_, number);
+    std::ranges::copy(probe, buffer.begin());
+    return handshake::append_mac(header_key_, buffer, probe.size());
   }
   const auto cookie = cookies_.find({request.route.path, request.route.remote});
   content_.cookie = cookie != cookies_.end() ? std::optional{cookie->second} : std::nullopt;
-  auto packet = handshake::encode_request(request_id_, number, features_, content_);
-  handshake::append_mac(header_key_, packet);
-  handshake::append_mac(gateway_mac_key_, packet);
-  return packet;
+  const auto header = handshake::encode_request(request_id_, number, features_, content_);
+  std::ranges::copy(sealed_credential_, std::ranges::copy(header, buffer.begin()).out);
+  const std::size_t size = header.size() + sealed_credential_.size();
+  return handshake::append_mac(gateway_mac_key_, buffer,
+                               handshake::append_mac(header_key_, buffer, size));
 }
 
 HandshakeAttempt::Reply HandshakeAttempt::handle_packet(const ReceivedPacket& packet,

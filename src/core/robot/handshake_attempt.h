@@ -10,11 +10,12 @@
 
 namespace mpdgram::robot {
 
-/// The fields of handshake::RequestPayload that most Requests leave empty.
+/// What most Requests leave empty.
 struct RequestOptions {
   std::optional<handshake::MigrationOffer> migration_offer;
   bool is_epoch_unverified = false;
   std::uint64_t instance = 0;
+  crypto::ByteView credential;
 };
 
 /// A robot's handshake with one gateway: one Noise message and one epoch, sent in rounds of one
@@ -67,8 +68,9 @@ class HandshakeAttempt {
   };
 
   void queue_packets(const LocalPaths& paths, unsigned probe_round);
-  [[nodiscard]] handshake::HandshakePacket encode_packet(const Request& request,
-                                                         PacketNumber number);
+  /// Returns the packet's size.
+  [[nodiscard]] std::size_t encode_packet(const Request& request, PacketNumber number,
+                                          std::span<std::byte> buffer);
   [[nodiscard]] Reply handle_response(const Request& request, const wire::PacketView& view);
   [[nodiscard]] Reply handle_unauthenticated_reset(Request request, const wire::PacketView& view);
 
@@ -82,6 +84,7 @@ class HandshakeAttempt {
   handshake::RequestContent content_;
   crypto::Secret header_key_;
   crypto::Secret gateway_mac_key_;
+  std::vector<std::byte> sealed_credential_;
   /// Indexed by the sequence number less `initial_number_`. The first `sent_count_` have been sent.
   std::vector<Request> requests_;
   std::size_t sent_count_ = 0;

@@ -191,7 +191,8 @@ ListPoller::Query& ListPoller::start_query(TimePoint now, PeerId gateway) {
                            Peer{address, public_key},
                            config_.get_cipher(),
                            {.peer = gateway, .epoch = handshake::kListQueryEpoch},
-                           random_};
+                           random_,
+                           {.credential = config_.credential}};
   Query& query = queries_.emplace(gateway, Query{std::move(attempt)}).first->second;
   start_round(now, query);
   return query;

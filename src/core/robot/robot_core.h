@@ -32,6 +32,7 @@ struct RobotCoreConfig {
   std::shared_ptr<membership::Membership> membership;
   std::uint64_t instance = 0;  ///< See handshake::RequestPayload::instance.
   bool is_operator = false;
+  std::vector<std::byte> credential;  ///< Of an operator with a grant. At most kMaxCredentialSize.
 
   [[nodiscard]] crypto::Cipher get_cipher() const {
     return has_aes_instructions ? crypto::Cipher::aes_256_gcm : crypto::Cipher::chacha20_poly1305;

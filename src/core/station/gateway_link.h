@@ -19,6 +19,8 @@ class GatewayLink {
   /// Handles a packet that belongs to no session. Returns why it was dropped, if it was.
   [[nodiscard]] std::optional<DropReason> handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                         const wire::PacketView& view);
+  void handle_new_credential(TimePoint now) { search_.handle_new_credential(now); }
+  [[nodiscard]] GrantError get_grant_error() const { return search_.get_grant_error(); }
   void handle_path_change(TimePoint now, PathId path_id);
   /// Call it after every input to the link's session, and at get_next_timeout.
   void update_state(TimePoint now);

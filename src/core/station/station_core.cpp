@@ -94,7 +94,9 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
     if (const endpoint::Session* session = find_connected_session(link)) {
       status.is_responsive = session->get_connection().count_responsive_paths(now) > 0;
       status.rtt = session->get_connection().get_rtt_range().min;
+      status.has_grant = session->get_connection().get_peer_capabilities()[wire::kGrantCapability];
     }
+    status.grant_error = get_link(link).get_grant_error();
     return status;
   }
 
@@ -129,6 +131,15 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
   }
 
   void set_relay_delay(Duration delay) override { get_endpoint_context().relay_delay = delay; }
+
+  void set_credential(TimePoint now, Payload credential) override {
+    config_.credential.assign(credential.begin(), credential.end());
+    link_config_.credential = config_.credential;
+    resume_links(kNever);
+    for (GatewayLink& link : links_) {
+      link.handle_new_credential(now);
+    }
+  }
 
   void set_path(TimePoint now, PathId path_id, const robot::LocalPath& path) override {
     if (const auto entry = paths_.find(path_id); entry == paths_.end() || entry->second != path) {

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/grant_error.h"
 #include "base/operator_presence.h"
 #include "core/wire/fields.h"
 #include "mpdgram/events.h"
@@ -26,6 +27,9 @@ constexpr wire::EnumRange<PathStatus> get_enum_range(PathStatus /*value*/) {
 }
 constexpr wire::EnumRange<OperatorPresence> get_enum_range(OperatorPresence /*value*/) {
   return {.last = OperatorPresence::searching};
+}
+constexpr wire::EnumRange<GrantError> get_enum_range(GrantError /*value*/) {
+  return {.last = GrantError::expired_delegation, .fallback = GrantError::unsupported};
 }
 
 namespace wire {

@@ -9,8 +9,11 @@
 
 namespace mpdgram::wire {
 
-/// Each capability has one bit, which docs/reference/protocol.md assigns. None is assigned yet.
+/// Each capability has one bit, which docs/reference/protocol.md assigns.
 using Capabilities = std::bitset<128>;
+
+/// A gateway announces it only to an operator whose grant it has accepted, and takes its renewals.
+inline constexpr std::size_t kGrantCapability = 0;
 
 [[nodiscard]] Capabilities get_own_capabilities();
 

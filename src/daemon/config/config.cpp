@@ -9,6 +9,7 @@
 #include "base/quote.h"
 #include "daemon/config/config_checks.h"
 #include "daemon/config/gateway_list_file.h"
+#include "daemon/config/grant_reloader.h"
 #include "daemon/config/peer_file.h"
 #include "daemon/config/setting_parsers.h"
 #include "runtime/io/resolver.h"
@@ -116,6 +117,10 @@ SettingSpecs list_settings(GatewayServiceConfig& config) {
         "The authorized robots, one \"NAME PUBLIC_KEY\" per line; reloaded when it changes"},
        {"operators", optional, store_value(config.operators_path, parse_file_path), "FILE",
         "The operators who may take over any robot, in the same format"},
+       {"issuers", optional, store_value(config.issuers.path, parse_file_path), "FILE",
+        "The keys whose grants admit operators, in the same format"},
+       {"audience", optional, store_value(config.issuers.audience, parse_audience), "NAME",
+        "What a grant's \"aud\" must name (default: --fleet, or else mpdgram)"},
        {"gateways", optional, store_value(config.gateways_path, parse_file_path), "FILE",
         "The gateway list for robots to learn, signed with `mpdgram sign`; reloaded when it "
         "changes"},
@@ -159,7 +164,10 @@ SettingSpecs list_settings(OperatorServiceConfig& config) {
       config, config.endpoint, optional,
       concatenate_specs(
           list_client_settings(config, config.endpoint, any_number),
-          {{"timeout_s", optional, store_duration<seconds>(config.acquire_timeout, 0.1, 86400),
+          {{"grant", optional, store_value(config.grant_path, parse_file_path), "FILE",
+            "A token from `mpdgram grant`, for a key that is not in the operators file; reloaded "
+            "when it changes"},
+           {"timeout_s", optional, store_duration<seconds>(config.acquire_timeout, 0.1, 86400),
             "SECONDS", "How long to wait for the robot's lease (default: 5)"},
            {"command_channel_offset", optional,
             store_value(config.command_channel_offset, parse_channel_id), "NUMBER",
@@ -176,7 +184,8 @@ Result<void> complete_config(GatewayServiceConfig& config) {
     }
     config.gateway_list = std::move(*list);
   }
-  return load_peers(config.robots_path, config.operators_path)
+  return load_issuers(config.issuers, config.endpoint.fleet_name)
+      .and_then([&] { return load_peers(config.robots_path, config.operators_path); })
       .and_then([&](std::vector<Peer> peers) {
         config.endpoint.robots = std::move(peers);
         return check_config(config);
@@ -199,6 +208,13 @@ Result<void> complete_config(OperatorServiceConfig& config) {
     endpoint.state_directory =
         *state_home / fmt::format("mpdgram/operator-{:02x}",
                                   fmt::join(std::span{key.bytes}.first(kKeyPrefixSize), ""));
+  }
+  if (!config.grant_path.empty()) {
+    auto credential = load_grant(config.grant_path, derive_public_key(endpoint.private_key));
+    if (!credential) {
+      return tl::unexpected{credential.error()};
+    }
+    config.credential = std::move(*credential);
   }
   if (config.command_channel_offset == 0) {
     return make_error("command_channel_offset must be above the robots' channels, and so not 0");

@@ -8,6 +8,7 @@
 
 #include "base/address_checks.h"
 #include "daemon/config/gateway_list_file.h"
+#include "daemon/config/issuer_reloader.h"
 #include "daemon/config/settings.h"
 #include "mpdgram/gateway.h"
 #include "mpdgram/robot.h"
@@ -62,6 +63,7 @@ struct GatewayServiceConfig : ServiceConfig {
   GatewayConfig endpoint;  ///< `robots` includes the operators.
   std::filesystem::path robots_path;
   std::filesystem::path operators_path;
+  IssuerSettings issuers;
   std::filesystem::path gateways_path;
   SharedGatewayList gateway_list;  ///< The content of `gateways_path` at the start, or null.
   /// Eight workers carry 3,000 robots. More would only get smaller batches, which cost more.
@@ -77,6 +79,8 @@ struct OperatorServiceConfig : ServiceConfig {
   RobotConfig endpoint;
   std::optional<std::string> robot_name;         ///< Without one, local clients choose the robots.
   ChannelId command_channel_offset = UINT8_MAX;  ///< See takeover::StationConfig.
+  std::filesystem::path grant_path;
+  grant::Credential credential;  ///< For the first handshakes. Empty without a grant.
   /// Exceeds the default lease duration, so that the lease of a crashed operator expires first.
   Duration acquire_timeout = std::chrono::seconds{5};
 };
@@ -86,9 +90,9 @@ struct OperatorServiceConfig : ServiceConfig {
 [[nodiscard]] SettingSpecs list_settings(RobotServiceConfig& config);
 [[nodiscard]] SettingSpecs list_settings(OperatorServiceConfig& config);
 
-/// Loads the robots and operators files, after the settings have been applied.
+/// Loads the robots, operators and issuers files, after the settings have been applied.
 [[nodiscard]] Result<void> complete_config(GatewayServiceConfig& config);
-/// Checks the robot's name, and supplies the default path and state directory.
+/// Checks the robot's name, loads the grant, and supplies the default path and state directory.
 [[nodiscard]] Result<void> complete_config(OperatorServiceConfig& config);
 [[nodiscard]] Result<void> complete_config(RobotServiceConfig& config);
 

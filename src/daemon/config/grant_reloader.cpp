@@ -44,7 +44,7 @@ GrantReloader::GrantReloader(std::filesystem::path path, const PublicKey& operat
       credential_(std::move(credential)) {}
 
 std::optional<grant::Credential> GrantReloader::poll_credential() {
-  const auto text = path_.empty() ? std::nullopt : reader_.read_text();
+  const auto text = reader_.read_text();
   if (!text) {
     return std::nullopt;
   }

@@ -2,10 +2,18 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "daemon/common/logging.h"
 #include "daemon/config/peer_update.h"
 
 namespace mpdgram::daemon {
+
+Result<std::string> parse_audience(std::string_view text) {
+  if (text.empty()) {
+    return make_error("the audience must not be empty");
+  }
+  return std::string{text};
+}
 
 Result<void> load_issuers(IssuerSettings& settings, std::string_view fleet_name) {
   if (settings.audience.empty()) {

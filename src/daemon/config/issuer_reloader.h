@@ -12,6 +12,7 @@ struct IssuerSettings {
   std::vector<Peer> issuers;  ///< The content of `path` at the start.
 };
 
+[[nodiscard]] Result<std::string> parse_audience(std::string_view text);
 /// Reads `settings.path`, in which any invalid line is an error. An empty audience becomes
 /// `fleet_name`, or else the default.
 [[nodiscard]] Result<void> load_issuers(IssuerSettings& settings, std::string_view fleet_name);

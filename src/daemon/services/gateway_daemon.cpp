@@ -59,6 +59,7 @@ class GatewayDaemon {
         peers_(std::move(directory)),
         reloader_(config.robots_path, config.operators_path, config.endpoint.robots,
                   [this](const auto& peers) { return divide_descriptors(peers); }),
+        issuer_reloader_(config.issuers),
         list_reloader_(config.gateways_path, membership::get_fleet_identity(config.endpoint),
                        config.gateway_list),
         supervisor_(std::move(supervisor)) {
@@ -121,6 +122,7 @@ class GatewayDaemon {
       auto service = std::make_unique<GatewayService>(context_, services_.size(),
                                                       std::move(gateway), worker.get_poller());
       services_.push_back(service.get());
+      service->set_credential_verifier(issuer_reloader_.make_verifier());
       if (context_.config.gateway_list) {
         service->set_gateway_list(*context_.config.gateway_list);
       }
@@ -145,6 +147,13 @@ class GatewayDaemon {
         });
       }
     }
+    if (issuer_reloader_.poll_file(is_reload_requested)) {
+      const auto verifier = issuer_reloader_.make_verifier();
+      for (std::size_t index = 0; index < services_.size(); ++index) {
+        supervisor_.get_worker(index).post_task(
+            [service = services_[index], verifier] { service->set_credential_verifier(verifier); });
+      }
+    }
     if (const auto list = list_reloader_.poll_list(is_reload_requested)) {
       update_layout(*list);
       for (std::size_t index = 0; index < services_.size(); ++index) {
@@ -152,8 +161,9 @@ class GatewayDaemon {
             [service = services_[index], list] { service->set_gateway_list(*list); });
       }
     }
-    return {.reload =
-                reloader_.get_error().empty() ? list_reloader_.get_error() : reloader_.get_error(),
+    std::string error = reloader_.get_error();
+    error = error.empty() ? issuer_reloader_.get_error() : error;
+    return {.reload = error.empty() ? list_reloader_.get_error() : error,
             .saved_ports = context_.channels.ports.get_save_error()};
   }
 
@@ -162,6 +172,7 @@ class GatewayDaemon {
   ZoneLayout layout_;
   ResourceAmounts capacity_ = compute_capacity(context_.config);
   PeerReloader reloader_;
+  IssuerReloader issuer_reloader_;
   GatewayListReloader list_reloader_;
   Supervisor supervisor_;
   std::vector<GatewayService*> services_;  ///< Owned by the supervisor's workers.

@@ -42,6 +42,9 @@ class GatewayService final : public Service, public PeerSender {
   [[nodiscard]] std::span<const gateway::PeerChange> change_peers(
       const gateway::SharedPeerDirectory& directory, std::span<const gateway::PeerChange> changes);
   void set_gateway_list(const membership::SignedList& list);
+  void set_credential_verifier(const gateway::SharedCredentialVerifier& verifier) {
+    gateway_->set_credential_verifier(verifier);
+  }
 
   void handle_readable(std::uint64_t token) override;
   void poll_endpoint(endpoint::TickMode tick_mode) override;

@@ -7,6 +7,7 @@
 #include "daemon/channels/udp_port.h"
 #include "daemon/clients/client_port.h"
 #include "daemon/common/logging.h"
+#include "daemon/config/grant_reloader.h"
 #include "daemon/config/peer_file.h"
 #include "daemon/config/setting_parsers.h"
 #include "daemon/services/services.h"
@@ -40,9 +41,9 @@ void delete_expired_link_segments(const RobotConfig& config) {
   }
 }
 
-Result<std::unique_ptr<api::InternalStation>> open_station(RobotConfig config) {
+Result<std::unique_ptr<api::InternalStation>> open_station(RobotConfig config, Payload credential) {
   config.policy = takeover::make_lease_policy(config.policy);  // Both legs have precedence.
-  return api::open_socket_station(config, io::Clock{});
+  return api::open_socket_station(config, io::Clock{}, nullptr, credential);
 }
 
 takeover::StationConfig make_station_config(const OperatorServiceConfig& config,
@@ -325,6 +326,19 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
   bool is_closing_ = false;
 };
 
+/// Returns a SupervisorOptions::maintain_files that passes each new grant to `station`.
+auto follow_grant_file(const OperatorServiceConfig& config, Worker& worker,
+                       takeover::OperatorStation& station) {
+  const auto reloader = std::make_shared<GrantReloader>(
+      config.grant_path, derive_public_key(config.endpoint.private_key), config.credential);
+  return [reloader, &worker, &station](bool /*is_reload_requested*/) {
+    if (const auto credential = reloader->poll_credential()) {
+      worker.post_task([&station, credential] { station.renew_credential(*credential); });
+    }
+    return FileErrors{.reload = reloader->get_error()};
+  };
+}
+
 }  // namespace
 
 Result<std::unique_ptr<EmbeddedOperator>> open_embedded_operator(
@@ -342,8 +356,9 @@ Result<void> run_operator(const OperatorServiceConfig& config) {
   const auto lock = log::lock_state_directory(config.endpoint.state_directory);
   auto supervisor = Supervisor::open(DaemonRole::operator_station, 1);
   auto timer = io::Timer::open();
-  auto station =
-      check_all(lock, supervisor, timer).and_then([&] { return open_station(config.endpoint); });
+  auto station = check_all(lock, supervisor, timer).and_then([&] {
+    return open_station(config.endpoint, config.credential);
+  });
   return check_all(station).and_then([&] {
     const std::jthread retention_thread =
         io::start_background_thread([&config] { delete_expired_link_segments(config.endpoint); });
@@ -355,8 +370,12 @@ Result<void> run_operator(const OperatorServiceConfig& config) {
     worker.set_service(std::move(service));
     return running_service.open_sockets(config, worker.get_poller())
         .and_then([&] {
-          return supervisor->run_workers(
-              make_supervisor_options(DaemonRole::operator_station, config));
+          SupervisorOptions options = make_supervisor_options(DaemonRole::operator_station, config);
+          if (!config.grant_path.empty()) {
+            options.maintain_files =
+                follow_grant_file(config, worker, running_service.get_station());
+          }
+          return supervisor->run_workers(options);
         })
         .and_then([&] { return running_service.get_result(); });
   });

@@ -30,6 +30,12 @@ class LeaseClient {
   [[nodiscard]] bool is_own(const LeaseStatus& status) const {
     return status.session == session_ && !status.operator_name.empty();
   }
+  /// Sets the session of `status` if that has the digest of this one.
+  void restore_session(LeaseStatus& status) const {
+    if (status.session_digest != 0 && status.session_digest == get_session_digest(session_)) {
+      status.session = session_;
+    }
+  }
   [[nodiscard]] bool is_querying() const { return phase_ == Phase::querying; }
   [[nodiscard]] bool is_acquiring() const { return phase_ == Phase::acquiring; }
   [[nodiscard]] bool is_waiting() const { return phase_ <= Phase::acquiring; }

@@ -17,6 +17,7 @@ void Link::handle_event(const Event& event) {
     const bool is_temporary =
         rejected->reason == RejectionReason::full || rejected->reason == RejectionReason::draining;
     rejection_reason = is_temporary ? std::nullopt : std::optional{rejected->reason};
+    rejection_time = station.get_time();
   }
   if (is_reachable != was_reachable) {
     reachability_time = station.get_time();

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "api/internal_endpoint.h"
+#include "base/duration_math.h"
 #include "takeover/control_message.h"
 #include "takeover/stream/stream_sender.h"
 
@@ -18,6 +19,7 @@ struct Link {
   bool is_supervisor = false;  ///< The operator's role at the gateway.
   /// Why the gateway has rejected the latest handshake, if a retry cannot succeed.
   std::optional<RejectionReason> rejection_reason;
+  TimePoint rejection_time = kDistantPast;
   /// Whether it is connected and its gateway answers, and since when that has been so.
   bool is_reachable = false;
   TimePoint reachability_time = station.get_time();

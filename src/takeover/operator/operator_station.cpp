@@ -40,6 +40,11 @@ void OperatorStation::release_lease(std::optional<PeerId> robot) {
   }
 }
 
+void OperatorStation::renew_credential(Payload credential) {
+  context_.endpoint.set_credential(credential);
+  renewer_.set_credential(context_.endpoint.get_time(), credential);
+}
+
 void OperatorStation::handle_delivery(const Delivery& delivery) {
   if (delivery.channel != kControlChannel) {
     return;
@@ -72,12 +77,22 @@ void OperatorStation::handle_delivery(const Delivery& delivery) {
           }
         } else if constexpr (std::is_same_v<Message, RelayedLoss>) {
           link.station.report_loss(link.id, content.epoch, content.first_sequence, content.count);
+        } else if constexpr (std::is_same_v<Message, GrantAnswer>) {
+          handle_grant_answer(link, content);
         } else if constexpr (std::is_same_v<Message, Unsupported>) {
           context_.incompatibility =
               describe_unsupported(content, fmt::format("gateway {}", link.get_name()));
         }
       },
       *message);
+}
+
+void OperatorStation::handle_grant_answer(const Link& link, const GrantAnswer& answer) {
+  if (renewer_.handle_answer(context_.endpoint.get_time(), link, answer)) {
+    for (auto& [peer, robot] : robots_) {
+      robot.handle_new_grant(link);
+    }
+  }
 }
 
 void OperatorStation::handle_event(const Event& event) {
@@ -93,6 +108,8 @@ void OperatorStation::handle_event(const Event& event) {
 
 void OperatorStation::handle_tick(TimePoint now) {
   add_new_links();
+  renewer_.handle_tick(now);
+  context_.grant_refusal = renewer_.get_refusal();
   for (auto entry = robots_.begin(); entry != robots_.end();) {
     RobotClient& robot = entry->second;
     if (robot.handle_tick(now)) {

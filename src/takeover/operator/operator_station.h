@@ -1,5 +1,6 @@
 #pragma once
 
+#include "takeover/operator/grant_renewer.h"
 #include "takeover/operator/robot_client.h"
 
 namespace mpdgram::takeover {
@@ -20,6 +21,8 @@ class OperatorStation {
   [[nodiscard]] Result<void> set_observing(PeerId robot, std::string_view name, bool is_observing);
   /// Releases `robot`, or whichever one it drives.
   void release_lease(std::optional<PeerId> robot = std::nullopt);
+  /// Replaces the credential with which the endpoint was opened.
+  void renew_credential(Payload credential);
 
   void handle_delivery(const Delivery& delivery);
   void handle_event(const Event& event);
@@ -47,8 +50,10 @@ class OperatorStation {
   [[nodiscard]] Result<RobotClient*> add_robot(PeerId robot, std::string_view name);
   [[nodiscard]] Link& get_link(PeerId gateway);
   void add_new_links();
+  void handle_grant_answer(const Link& link, const GrantAnswer& answer);
 
   StationContext context_;
+  GrantRenewer renewer_{context_.links, context_.host};
   std::map<PeerId, RobotClient> robots_;
   std::map<std::string, RobotClient*, std::less<>> robots_by_name_;
   std::map<StreamId, RobotClient*> robots_by_stream_;

@@ -64,7 +64,7 @@ void RobotClient::acquire_lease(SessionId session) {
                           {context_.host, session, events_}});
     failure_.clear();
     logged_reason_.clear();
-    has_waited_for_holder_ = false;
+    has_waited_for_holder_ = is_lease_forbidden_ = false;
   }
   update_access(true);
   if (find_takeover()->lease.is_querying()) {
@@ -121,8 +121,15 @@ void RobotClient::handle_message(Link& link, TimePoint /*send_time*/, const Gate
     send_request(link, control_options_);
   }
   if (answer.progress == RequestProgress::not_permitted && &link == robot_link_) {
-    if (Takeover* const takeover = find_takeover()) {
-      takeover->lease.fail_takeover(describe_progress(answer.progress, link.get_name()));
+    // A grant that permits the takeover may be on its way, so that one waits until its timeout.
+    is_lease_forbidden_ = link.get_status().has_grant;
+    if (Takeover* const takeover = find_takeover();
+        takeover != nullptr && !(is_lease_forbidden_ && takeover->lease.is_waiting())) {
+      takeover->lease.fail_takeover(describe_progress(answer.progress, link));
+    }
+    if (answer.is_outside_grant) {
+      locator_.record_answer(now, link, answer.progress);
+      end_connection({ResetReason::revoked});
     }
   } else if (locator_.record_answer(now, link, answer.progress)) {
     send_requests(kTickInterval);
@@ -133,15 +140,24 @@ void RobotClient::handle_message(Link& link, TimePoint /*send_time*/, const Gate
   update_access();
 }
 
+void RobotClient::handle_new_grant(const Link& link) {
+  is_lease_forbidden_ = false;
+  locator_.forget_answers(&link);
+  send_requests(kObserverInterval);
+}
+
 void RobotClient::handle_message(Link& link, TimePoint send_time, const RelayedMessage& relayed) {
-  const auto message = decode_control_message(relayed.message);
+  auto message = decode_control_message(relayed.message);
   if (!message) {
     return;
   }
   if (const auto* unsupported = std::get_if<Unsupported>(&*message)) {
     locator_.record_status(link);
     incompatibility_ = describe_unsupported(*unsupported, "the robot");
-  } else if (const auto* status = std::get_if<LeaseStatus>(&*message)) {
+  } else if (auto* status = std::get_if<LeaseStatus>(&*message)) {
+    if (const Takeover* const takeover = find_takeover()) {
+      takeover->lease.restore_session(*status);
+    }
     if (follow_robot(link, send_time, relayed.epoch, *status)) {
       apply_status(context_.endpoint.get_time(), send_time, *status);
     }
@@ -389,6 +405,19 @@ void RobotClient::handle_event(const Link& link, const Event& event) {
   }
 }
 
+void RobotClient::update_lease(TimePoint now, LeaseClient& lease,
+                               std::string_view blocking_reason) {
+  lease.handle_tick(now, blocking_reason);
+  if (context_.grant_refusal != GrantError::none && !lease.is_ending()) {
+    lease.fail_takeover(describe_grant_error(context_.grant_refusal));
+  } else if (selector_.is_replaced() && !lease.is_querying()) {
+    lease.fail_takeover(
+        fmt::format("another robot answers as {}: its host has rebooted, or its key was copied "
+                    "or reassigned in the robots file",
+                    get_name()));
+  }
+}
+
 bool RobotClient::handle_tick(TimePoint now) {
   if (now > silence_time_ && events_.is_reachable()) {
     events_.set_reachability(false);
@@ -401,13 +430,7 @@ bool RobotClient::handle_tick(TimePoint now) {
   view_.expire_lease(now);
   const std::string reason = describe_blocking_reason(now);
   if (Takeover* const takeover = find_takeover()) {
-    takeover->lease.handle_tick(now, reason);
-    if (selector_.is_replaced() && !takeover->lease.is_querying()) {
-      takeover->lease.fail_takeover(
-          fmt::format("another robot answers as {}: its host has rebooted, or its key was copied "
-                      "or reassigned in the robots file",
-                      get_name()));
-    }
+    update_lease(now, takeover->lease, reason);
   }
   if (reason.empty()) {
     logged_reason_.clear();
@@ -634,6 +657,12 @@ std::string RobotClient::check_route(TimePoint now) const {
 
 std::string RobotClient::describe_blocking_reason(TimePoint now) const {
   const Takeover* const takeover = find_takeover();
+  if (context_.grant_refusal != GrantError::none && (takeover != nullptr || is_observing_)) {
+    return std::string{describe_grant_error(context_.grant_refusal)};
+  }
+  if (is_lease_forbidden_ && takeover != nullptr && takeover->lease.is_waiting()) {
+    return std::string{kGrantScopeReason};
+  }
   if (takeover != nullptr ? takeover->lease.is_waiting()
                           : is_observing_ && events_.get_epoch() == 0) {
     if (std::string reason = check_route(now); !reason.empty()) {

@@ -35,7 +35,8 @@ struct StationContext {
   std::deque<Link> links;
   std::string incompatibility;  ///< Describes the latest Unsupported message of a gateway.
   TimePoint timeout = kNever;   ///< No robot needs handle_timeout earlier.
-  std::uint64_t max_bits_per_second = 0;  ///< See OperatorStation::limit_rate.
+  std::uint64_t max_bits_per_second = 0;        ///< See OperatorStation::limit_rate.
+  GrantError grant_refusal = GrantError::none;  ///< See GrantRenewer::get_refusal.
 
   /// Logs and returns a refusal that the endpoint has not seen.
   [[nodiscard]] SendResult refuse_commands(Batch batch, RefusalReason reason) const;
@@ -62,6 +63,8 @@ class RobotClient {
   void handle_message(Link& link, TimePoint send_time, const GatewayAnswer& answer);
   void handle_datagram(const Link& link, const Delivery& delivery, const RelayedDatagram& datagram);
   void handle_drop_report(const DropReport& report, std::string_view reporter_name);
+  /// The gateway of `link` has accepted a renewal, which may permit more or less.
+  void handle_new_grant(const Link& link);
   void handle_event(const Link& link, const Event& event);
   /// Returns false once it has ended all access and reported all outcomes.
   [[nodiscard]] bool handle_tick(TimePoint now);
@@ -103,6 +106,7 @@ class RobotClient {
   void attribute_refusal(RefusalReason reason, std::uint64_t count);
   /// Has the applications try again if a batch was refused as would_block.
   void unblock_senders();
+  void update_lease(TimePoint now, LeaseClient& lease, std::string_view blocking_reason);
   void update_health(TimePoint now);
   /// Starts to acquire if that is due, and reports a change of the access, or any if `is_forced`.
   void update_access(bool is_forced = false);
@@ -129,7 +133,8 @@ class RobotClient {
   std::string failure_;  ///< Of the latest takeover.
   std::string logged_reason_;
   TimePoint reason_log_time_;
-  std::string incompatibility_;  ///< Describes the robot's latest Unsupported message.
+  bool is_lease_forbidden_ = false;  ///< A gateway has said so of the grant, during this takeover.
+  std::string incompatibility_;      ///< Describes the robot's latest Unsupported message.
 
   Link* robot_link_ = nullptr;
   CommandRoute route_;     ///< Its link differs from `robot_link_` before a failover.

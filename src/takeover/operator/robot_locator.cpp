@@ -119,7 +119,10 @@ std::string RobotLocator::describe_silence() const {
   });
   if (link.is_connected) {
     return describe_progress(contacts_[link.id].progress.value_or(RequestProgress::elsewhere),
-                             link.get_name());
+                             link);
+  }
+  if (const GrantError error = link.get_status().grant_error; error != GrantError::none) {
+    return std::string{describe_grant_error(error)};
   }
   if (link.rejection_reason == RejectionReason::unsupported_version) {
     return "the gateways have another wire version: " + subflow::describe_wire_version();
@@ -133,14 +136,17 @@ std::string RobotLocator::describe_silence() const {
                        : fmt::format("no gateway accepted a connection: {}", fault);
 }
 
-std::string describe_progress(RequestProgress progress, std::string_view gateway_name) {
+std::string describe_progress(RequestProgress progress, const Link& link) {
+  const std::string& gateway_name = link.get_name();
   switch (progress) {
     case RequestProgress::not_operator:
       return "this key is not an operator's; move it from the robots file to the operators file";
     case RequestProgress::unknown_robot:
       return "the name is not in the gateways' robots file";
     case RequestProgress::not_permitted:
-      return "this key may only observe; remove `observer` from its line in the operators file";
+      return link.get_status().has_grant ? std::string{kGrantScopeReason}
+                                         : "this key may only observe; remove `observer` from its "
+                                           "line in the operators file";
     case RequestProgress::elsewhere:
     case RequestProgress::idle_standby:
       return "it is not connected to any reachable gateway";

@@ -48,8 +48,10 @@ class RobotLocator {
   mutable std::map<LinkId, Contact> contacts_;  ///< Mutable, because a missing entry is empty.
 };
 
-/// Returns the cause and the remedy if requests progress no further at `gateway_name`.
-[[nodiscard]] std::string describe_progress(RequestProgress progress,
-                                            std::string_view gateway_name);
+inline constexpr std::string_view kGrantScopeReason =
+    "the grant does not permit it; check its role and its robots";
+
+/// Returns the cause and the remedy if requests progress no further at the gateway of `link`.
+[[nodiscard]] std::string describe_progress(RequestProgress progress, const Link& link);
 
 }  // namespace mpdgram::takeover

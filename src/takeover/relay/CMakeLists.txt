@@ -1,1 +1,1 @@
-mpdgram_add_module(takeover_relay DEPENDS absl::node_hash_map mpdgram_takeover)
+mpdgram_add_module(takeover_relay DEPENDS absl::node_hash_map mpdgram_grant mpdgram_takeover)

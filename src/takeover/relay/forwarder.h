@@ -46,6 +46,10 @@ class Forwarder {
 
   /// Returns the drops of both directions of the driver `peer` that it has not been told of.
   [[nodiscard]] DropCounters& get_drops(PeerId peer) { return drops_[peer]; }
+  void remove_unknown_peers() {
+    std::erase_if(drops_,
+                  [this](const auto& entry) { return gateway_.get_peer(entry.first) == nullptr; });
+  }
 
  private:
   /// What the gateway's own applications have done with a relayed datagram.
@@ -64,7 +68,9 @@ class Forwarder {
   };
 
   [[nodiscard]] bool is_robot(PeerId peer) const {
-    return gateway_.get_peer(peer)->role == PeerRole::robot;
+    const Peer* const identity =
+        gateway_.get_peer(peer);  // A stalled worker may name a removed one.
+    return identity != nullptr && identity->role == PeerRole::robot;
   }
   void settle_refusal(PeerId peer, SendToken token, std::uint64_t count, RefusalReason reason);
   /// `settlement` concerns the consecutive datagrams from `first`, whose local outcomes are equal.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "takeover/relay/permissions.h"
 #include "takeover/relay/robot_directory.h"
 
 namespace mpdgram::takeover {
@@ -12,6 +11,8 @@ namespace {
 constexpr RateLimit kRequestLimit{.events_per_second = 40, .burst_size = 40};
 /// Enough to observe a thousand robots of one gateway.
 constexpr RateLimit kObserverQueryLimit{.events_per_second = 2000, .burst_size = 2000};
+/// Each renewal costs up to two signature verifications.
+constexpr RateLimit kRenewalLimit{.events_per_second = 2, .burst_size = 4};
 /// Bounds the memory of a parked request.
 constexpr std::size_t kMaxRequestSize = 4096;
 /// An operator drives through this gateway until this long after the latest datagram of its robot.
@@ -46,13 +47,15 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
   forwarder_.get_drops(peer_).flush_reports([this](const DropReport& report) {
     return forwarder_.send_message(peer_, report, control_options_);
   });
-  const Permissions permissions = get_permissions(get_identity(), request.name);
+  const Permissions permissions = get_permissions(request.name);
   const bool is_refused = !permissions.may_drive && !(is_query && request.is_observing);
   const bool is_known = gateway_.find_robot(request.name).has_value();
   if (!is_known || !permissions.may_observe || is_refused) {
-    const auto progress =
-        is_known ? RequestProgress::not_permitted : RequestProgress::unknown_robot;
-    forwarder_.send_message(peer_, GatewayAnswer{progress, false, request.name}, control_options_);
+    const auto progress = is_known || !permissions.may_observe ? RequestProgress::not_permitted
+                                                               : RequestProgress::unknown_robot;
+    forwarder_.send_message(peer_,
+                            GatewayAnswer{progress, false, request.name, !permissions.may_observe},
+                            control_options_);
   }
   if (!is_known || !permissions.may_observe) {
     return;
@@ -79,6 +82,42 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
                  is_refused});
 }
 
+bool OperatorLeg::handle_renewal(const Delivery& delivery, const GrantRenewal& renewal) {
+  const Grant* const grant = gateway_.find_grant(peer_);
+  if (grant == nullptr || !renewal_limiter_.take_token(gateway_.get_time(), kRenewalLimit)) {
+    return false;
+  }
+  const Grant previous = *grant;
+  const GrantError error = gateway_.renew_grant(peer_, renewal.credential);
+  const Grant* const current = gateway_.find_grant(peer_);
+  const bool has_changed = current != nullptr && *current != previous;
+  if (has_changed) {
+    withdraw_requests(delivery, previous);
+  }
+  forwarder_.send_message(peer_, GrantAnswer{renewal.version, error}, control_options_);
+  return has_changed;
+}
+
+void OperatorLeg::withdraw_requests(const Delivery& delivery, const Grant& previous) {
+  std::erase_if(sessions_, [this](const auto& entry) {
+    return !get_permissions(entry.second.robot_name).may_drive;
+  });
+  // Each cancellation ends a subscription, or a parked request that would start one.
+  for (const std::string& robot_name : std::set{requested_robots_}) {
+    const Permissions before = takeover::get_permissions(get_identity(), &previous, robot_name);
+    if (const Permissions after = get_permissions(robot_name);
+        (before.may_observe && !after.may_observe) || (before.may_drive && !after.may_drive)) {
+      route_request({{bus_.get_worker_index(), peer_, delivery.epoch},
+                     get_identity().name,
+                     robot_name,
+                     LeaseRequest{},
+                     delivery.get_relay_options(kControlChannel, kControlSendOptions.priority),
+                     gateway_.get_time(),
+                     true});
+    }
+  }
+}
+
 bool OperatorLeg::bind_session(TimePoint now, const LeaseRequest& request) {
   std::erase_if(sessions_, [now](const auto& entry) { return entry.second.expiry <= now; });
   Session& session =
@@ -88,6 +127,11 @@ bool OperatorLeg::bind_session(TimePoint now, const LeaseRequest& request) {
 }
 
 void OperatorLeg::route_request(const OperatorRequest& message) {
+  if (message.is_cancellation()) {
+    requested_robots_.erase(message.robot_name);
+  } else if (is_holder_name(message.operator_name)) {
+    requested_robots_.insert(message.robot_name);
+  }
   RobotDirectory::Location location;
   bus_.access_directory([&](RobotDirectory& directory) {
     directory.store_request(message);
@@ -118,6 +162,7 @@ void OperatorLeg::handle_event(const Event& event) {
     // The new connection may be that of another process.
     epoch_ = event.epoch;
     sessions_.clear();
+    requested_robots_.clear();
     forwarder_.get_drops(peer_) = {};
   }
 }

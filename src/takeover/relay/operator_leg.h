@@ -5,6 +5,7 @@
 #include "base/rate_limiter.h"
 #include "takeover/relay/batch_assembler.h"
 #include "takeover/relay/forwarder.h"
+#include "takeover/relay/permissions.h"
 
 namespace mpdgram::takeover {
 
@@ -18,6 +19,8 @@ class OperatorLeg {
 
   void handle_command(const Delivery& delivery, const Command& command);
   void handle_request(const Delivery& delivery, LeaseRequest request);
+  /// Returns true if the peer's grant has changed.
+  bool handle_renewal(const Delivery& delivery, const GrantRenewal& renewal);
   void handle_event(const Event& event);
   void handle_message(const StreamBatch& message);
   /// Sends `batch` if the connection with `epoch` has room for it. No outcome has any effect.
@@ -31,6 +34,11 @@ class OperatorLeg {
   };
 
   [[nodiscard]] const Peer& get_identity() const { return *gateway_.get_peer(peer_); }
+  [[nodiscard]] Permissions get_permissions(std::string_view robot_name) const {
+    return takeover::get_permissions(get_identity(), gateway_.find_grant(peer_), robot_name);
+  }
+  /// Ends what the peer has requested under its `previous` grant, and may no longer do.
+  void withdraw_requests(const Delivery& delivery, const Grant& previous);
   /// Returns false if the session of `request` is that of another robot.
   [[nodiscard]] bool bind_session(TimePoint now, const LeaseRequest& request);
   /// Parks `message`, and passes it to the robot's worker if there is one.
@@ -43,15 +51,17 @@ class OperatorLeg {
   api::InternalGateway& gateway_;
   WorkerBus& bus_;
   Forwarder& forwarder_;
-  Epoch epoch_ = 0;                        ///< Of the latest connection.
-  std::map<SessionId, Session> sessions_;  ///< Of that connection.
-  CommandBatch command_message_;           ///< Addresses all that `commands_` holds.
+  Epoch epoch_ = 0;                         ///< Of the latest connection.
+  std::map<SessionId, Session> sessions_;   ///< Of that connection.
+  CommandBatch command_message_;            ///< Addresses all that `commands_` holds.
+  std::set<std::string> requested_robots_;  ///< On that connection, if the peer has a grant.
   BatchAssembler commands_{std::bind_front(&OperatorLeg::post_commands, this)};
   std::set<std::uint16_t> refused_subchannels_;        ///< Those whose latest batch was refused.
   TimePoint driving_end_time_ = TimePoint::min();      ///< Until then, observed robots yield.
   SendOptions control_options_ = kControlSendOptions;  ///< With the latest request's lifetime.
   RateLimiter request_limiter_;
   RateLimiter query_limiter_;
+  RateLimiter renewal_limiter_;
 };
 
 }  // namespace mpdgram::takeover

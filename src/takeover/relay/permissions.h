@@ -2,7 +2,8 @@
 
 #include <string_view>
 
-#include "mpdgram/peer.h"
+#include "base/peer_name.h"
+#include "grant/token.h"
 
 namespace mpdgram::takeover {
 
@@ -11,14 +12,20 @@ struct Permissions {
   bool may_observe = false;
   bool may_drive = false;
   bool may_preempt = false;
+  friend bool operator==(const Permissions&, const Permissions&) = default;
 };
 
-/// The relay's only decision of authorization. It applies to each request.
-[[nodiscard]] inline Permissions get_permissions(const Peer& peer,
-                                                 std::string_view /*robot_name*/) {
-  const bool is_supervisor = peer.role == PeerRole::supervisor;
-  const bool may_drive = is_supervisor || peer.role == PeerRole::operator_station;
-  return {may_drive || peer.role == PeerRole::observer, may_drive, is_supervisor};
+/// The relay's only decision of authorization. It applies to each request, and again when a grant
+/// is renewed. `grant` is that of api::InternalGateway::find_grant.
+[[nodiscard]] inline Permissions get_permissions(const Peer& peer, const Grant* grant,
+                                                 std::string_view robot_name) {
+  if (is_holder_name(peer.name) && (grant == nullptr || !grant::covers_robot(*grant, robot_name))) {
+    return {};
+  }
+  const PeerRole role = grant != nullptr ? grant->role : peer.role;
+  const bool is_supervisor = role == PeerRole::supervisor;
+  const bool may_drive = is_supervisor || role == PeerRole::operator_station;
+  return {may_drive || role == PeerRole::observer, may_drive, is_supervisor};
 }
 
 }  // namespace mpdgram::takeover

@@ -39,6 +39,9 @@ void Relay::handle_event(PeerRole role, const Event& event) {
   }
   if (role != PeerRole::robot) {
     get_operator_leg(event.peer).handle_event(event);
+    if (std::holds_alternative<Connected>(event.detail)) {
+      log_grant(event.peer);
+    }
     return;
   }
   RobotConnection& connection = connections_[event.peer];
@@ -105,10 +108,15 @@ void Relay::handle_tick(TimePoint now) {
   }
   std::erase_if(robot_legs_, [now](const auto& entry) { return entry.second.is_idle(now); });
   forwarder_.expire_receipts(now);
-  if (bus_.get_worker_index() == 0 && now >= directory_sweep_time_) {
+  if (now >= directory_sweep_time_) {
     directory_sweep_time_ = now + kDirectorySweepInterval;
-    bus_.access_directory(
-        [now](RobotDirectory& directory) { directory.remove_expired_requests(now); });
+    std::erase_if(operator_legs_,
+                  [this](const auto& entry) { return gateway_.get_peer(entry.first) == nullptr; });
+    forwarder_.remove_unknown_peers();
+    if (bus_.get_worker_index() == 0) {
+      bus_.access_directory(
+          [now](RobotDirectory& directory) { directory.remove_expired_requests(now); });
+    }
   }
   // A sweep ends before the next one starts, so that frequent changes cannot starve any robot.
   if (unannounced_robots_.empty() &&
@@ -162,6 +170,10 @@ void Relay::handle_control_message(PeerRole role, const Delivery& delivery) {
                             GatewayAnswer{RequestProgress::not_operator, false, request->name});
   } else if (request != nullptr) {
     get_operator_leg(delivery.peer).handle_request(delivery, std::move(*request));
+  } else if (const auto* renewal = std::get_if<GrantRenewal>(&*message)) {
+    if (!is_robot && get_operator_leg(delivery.peer).handle_renewal(delivery, *renewal)) {
+      log_grant(delivery.peer);
+    }
   } else if (is_robot) {
     get_robot_leg(delivery.peer).handle_control_message(delivery, *message);
   }
@@ -207,6 +219,14 @@ void Relay::announce_readers(PeerId robot) {
   } else {
     gateway_.set_read_channels(robot, host_.get_read_channels(robot),
                                host_.take_new_readers(robot));
+  }
+}
+
+void Relay::log_grant(PeerId peer) {
+  if (const Grant* const grant = gateway_.find_grant(peer)) {
+    host_.log_message(LogLevel::info, "{}: the issuer {} admits {}",
+                      get_qualified_name(*gateway_.get_peer(peer)), to_string(grant->issuer_key),
+                      grant::describe_grant(*grant));
   }
 }
 

@@ -46,6 +46,8 @@ class Relay {
   /// Enters `robot` in the directory, and subscribes the requests that were parked there.
   void register_robot(PeerId robot);
   void announce_readers(PeerId robot);
+  /// Does nothing unless `peer` has a grant.
+  void log_grant(PeerId peer);
   [[nodiscard]] OperatorLeg& get_operator_leg(PeerId peer);
   [[nodiscard]] RobotLeg& get_robot_leg(PeerId peer);
 

@@ -27,6 +27,19 @@ constexpr SendOptions kPaddingSendOptions{.channel = kControlChannel,
 constexpr Duration kPollInterval = kTickInterval / 2;
 constexpr Duration kDrivenPollInterval = 3 * kTickInterval;
 
+/// Returns true, and removes the session from `status`, unless it is for the holder. A parked
+/// request's `session` may be old, so the name decides if it stands for one key. Other keys with
+/// the holder's name get a digest.
+bool hide_session(LeaseStatus& status, std::string_view operator_name, SessionId session,
+                  bool is_holder_known) {
+  const bool is_named = get_person_name(operator_name) == status.operator_name;
+  const bool is_holder = is_named && (session == status.session ||
+                                      (!is_holder_name(operator_name) && !is_holder_known));
+  status.session_digest = is_named && !is_holder ? get_session_digest(status.session) : 0;
+  status.session = is_holder ? status.session : SessionId{};
+  return !is_holder;
+}
+
 }  // namespace
 
 RobotLeg::RobotLeg(PeerId peer, RobotConnection& connection, api::InternalGateway& gateway,
@@ -90,8 +103,7 @@ void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMes
       own_status->request_age += request.gateway_age;
       own_status->has_duplicate |= gateway_.has_duplicate(peer_);
       own_status->command_progress.clear();
-      if (operator_name != status->operator_name) {  // A parked request's session may be old.
-        own_status->session = {};
+      if (hide_session(*own_status, operator_name, request.session, holder != nullptr)) {
         if (holder != nullptr && !request.command_channels.empty()) {
           own_status->command_progress = holder->state.progress;
         }
@@ -227,7 +239,7 @@ bool RobotLeg::forward_request(const OperatorRequest& message, const Request& st
     request.instance = {};
     request.read_channels.clear();
   }
-  request.name = message.operator_name;
+  request.name = get_person_name(message.operator_name);
   request.observed_channels = list_channels(observers_.get_channels());
   forward_time_ = now;
   return forwarder_.send_message(peer_, request, message.options);
@@ -393,8 +405,14 @@ const RobotLeg::Request* RobotLeg::find_request(const std::string& operator_name
 }
 
 const RobotLeg::Request* RobotLeg::find_holder_request() const {
-  const Request* const request = find_request(get_holder_name());
-  return request != nullptr && lease_.is_held_by(request->session) ? request : nullptr;
+  const std::string& name = get_holder_name();
+  for (auto entry = requests_.lower_bound(name);
+       !name.empty() && entry != requests_.end() && entry->first.starts_with(name); ++entry) {
+    if (lease_.is_held_by(entry->second.session) && get_person_name(entry->first) == name) {
+      return &entry->second;
+    }
+  }
+  return nullptr;
 }
 
 /// The robot checks each command's session, which no other operator is told. So commands need not

@@ -134,7 +134,7 @@ class RobotLeg {
   LeaseView lease_;
   ChannelSet exempt_channels_;
   HealthReporter health_;
-  std::map<std::string, Request> requests_;  ///< By operator name.
+  std::map<std::string, Request> requests_;  ///< By the operator's Peer::name.
   DeadlineQueue<CommandBatch> waiting_commands_;
   /// Those that have arrived before the connection's first status.
   DeadlineQueue<std::pair<HeldDelivery, StreamHeader>> early_datagrams_;

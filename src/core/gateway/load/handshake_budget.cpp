@@ -30,8 +30,10 @@ SocketAddress get_host(SocketAddress address) {
 
 HandshakeBudget::Decision HandshakeBudget::admit_request(TimePoint now, const SocketAddress& source,
                                                          bool has_valid_cookie,
-                                                         std::size_t queue_size) {
-  if (!arrival_limiter_.take_token(now, kOverloadThreshold)) {
+                                                         std::size_t queue_size, int cost) {
+  if (arrival_limiter_.has_token(now, kOverloadThreshold)) {
+    arrival_limiter_.charge_tokens(now, kOverloadThreshold, cost);
+  } else {
     overload_end_time_ = now + kOverloadDuration;
   }
   if (!is_overloaded(now)) {
@@ -41,8 +43,8 @@ HandshakeBudget::Decision HandshakeBudget::admit_request(TimePoint now, const So
   if (!has_valid_cookie) {
     return Decision::demand_cookie;
   }
-  const int excess = std::max(static_cast<int>(queue_size) - kFairQueueSize, 0);
-  return take_source_tokens(now, source, 1 + excess) ? Decision::process : Decision::drop;
+  const int excess = std::max(cost * static_cast<int>(queue_size) - kFairQueueSize, 0);
+  return take_source_tokens(now, source, cost + excess) ? Decision::process : Decision::drop;
 }
 
 std::size_t HandshakeBudget::compute_limiter_index(const SocketAddress& address) const {

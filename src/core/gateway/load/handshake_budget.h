@@ -22,9 +22,9 @@ class HandshakeBudget {
 
   [[nodiscard]] bool is_overloaded(TimePoint now) const { return now < overload_end_time_; }
   /// Decides on a new handshake from `source`, and charges it if the decision is `process`.
-  /// `queue_size` is that of the RequestPacer.
+  /// `queue_size` is that of the RequestPacer, and each handshake counts as `cost` ordinary ones.
   [[nodiscard]] Decision admit_request(TimePoint now, const SocketAddress& source,
-                                       bool has_valid_cookie, std::size_t queue_size);
+                                       bool has_valid_cookie, std::size_t queue_size, int cost = 1);
 
  private:
   [[nodiscard]] std::size_t compute_limiter_index(const SocketAddress& address) const;

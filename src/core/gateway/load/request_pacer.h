@@ -29,8 +29,9 @@ class RequestPacer {
   [[nodiscard]] bool is_busy(TimePoint now) const {
     return !requests_.empty() || !limiter_.has_token(now, kLimit);
   }
-  void charge_handshake(TimePoint now) {
-    limiter_.charge_tokens(now, kLimit, is_lagging(now) ? kLagSlowdown : 1);
+  /// The handshake counts as `cost` ordinary ones.
+  void charge_handshake(TimePoint now, int cost = 1) {
+    limiter_.charge_tokens(now, kLimit, cost * (is_lagging(now) ? kLagSlowdown : 1));
   }
 
   [[nodiscard]] bool is_lagging(TimePoint now) const { return now < lag_end_time_; }
