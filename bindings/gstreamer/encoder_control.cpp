@@ -70,7 +70,6 @@ void EncoderControl::apply_default_settings(std::uint64_t max_bitrate) const {
     return;
   }
   std::string text{traits_.default_settings};
-  replace_placeholder(text, "{bitrate}", max_bitrate / traits_.bits_per_unit);
   replace_placeholder(text, "{buffer}", max_bitrate / traits_.bits_per_unit / 10);
   const Owned<GstStructure> settings{gst_structure_from_string(text.c_str(), nullptr)};
   for (int index = 0; index < gst_structure_n_fields(settings.get()); ++index) {

@@ -21,7 +21,7 @@ struct EncoderTraits {
   /// For another such encoder: a property whose value 0 makes the next frame a keyframe.
   const char* keyframe_interval_property = nullptr;
   /// A serialized GstStructure. Its fields limit the size of keyframes, and replace the default
-  /// values of properties. "{bitrate}" is the encoder's setting, and "{buffer}" is 100 ms of it.
+  /// values of properties. "{buffer}" is 100 ms of the encoder's bit rate.
   std::string_view default_settings = "settings";
   /// A boolean property that makes the encoder answer a keyframe request with no keyframe.
   const char* intra_refresh_property = nullptr;
@@ -48,8 +48,8 @@ inline constexpr auto kEncoderTable = std::to_array<EncoderTraits>({
      .bitrate_property = "bitrate",
      .bits_per_unit = 1000,
      .restarts_at_change = true,
-     .default_settings = "settings, option-string=\"open-gop=0:ipratio=1:vbv-maxrate={bitrate}:"
-                         "vbv-bufsize={buffer}\""},
+     // Without `vbv-maxrate`, which cannot change while playing, x265 takes the bit rate for it.
+     .default_settings = "settings, option-string=\"open-gop=0:ipratio=1:vbv-bufsize={buffer}\""},
     {.factory_pattern = "openh264enc",
      .bitrate_property = "bitrate",
      .default_settings = "settings, rate-control=bitrate",

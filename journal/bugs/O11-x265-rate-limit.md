@@ -14,12 +14,14 @@ The sink's default `option-string` contains `vbv-maxrate`. At the next start, th
 
 ## Fix
 
-The sink recognizes its own values, so a restart applies the new rate. A change while playing stays open: the element accepts `option-string` only in
-READY, and without `vbv-maxrate` it has no buffer limit, which keeps frames within their lifetime.
+The sink recognizes its own values, so a restart applies the new rate. The element accepts `option-string` only in READY, so a change while playing stayed open at first.
+
+We had guessed that x265 has no buffer limit without `vbv-maxrate`. In fact it then takes the bit rate for it, at each restart of the encoder. So the sink sets only `vbv-bufsize`.
+After a change from 500 to 1,500 kbit/s the stream has 1,428 instead of 524, and lower rates and their largest frames are unchanged. The buffer keeps its initial size.
 
 ## Test
 
-`test_x265_starts_again_with_a_higher_bit_rate`, and the expected failure `test_x265_follows_a_higher_bit_rate_while_playing`.
+`test_x265_starts_again_with_a_higher_bit_rate`, and `test_x265_follows_a_higher_bit_rate_while_playing`.
 
 ## Cost
 

@@ -12,6 +12,7 @@ import pytest
 from daemons import wait_until
 from local_clients import ClientGroup
 from pipelines import CAMERA, ENCODER, RAW_CAPS, Gst, Pipelines, Recording, start_emulated_robot
+from takeover import Takeover
 
 
 @pytest.fixture
@@ -283,3 +284,16 @@ def test_wrong_settings_are_named(link, pipelines):
         wait_until(lambda: link.client.send_datagram(b"UDP", link.robot_address)
                    or receiver.read_messages(), "a message")
         assert expected in receiver.messages[0]
+
+
+def test_opus_audio_passes_in_both_directions_of_a_takeover(fleet, pipelines):
+    takeover = Takeover(fleet, 1)
+    ends = (takeover.link.robot, takeover.start_operator("alice"))
+    for channel, (speaker, listener) in enumerate((ends, ends[::-1]), start=20):
+        receiver = pipelines.start_receiver(listener, f"channel={channel}", "opusdec")
+        sender = pipelines.start_sender(
+            speaker, f"channel={channel} priority=normal lifetime=1000",
+            "audioconvert ! audioresample ! opusenc bitrate=32000", "audiotestsrc is-live=true")
+        wait_until(lambda: len(receiver.pictures) >= 25, "25 frames are decoded")
+        assert ({frame.checksum for frame in list(receiver.frames)}
+                <= {frame.checksum for frame in list(sender.frames)})

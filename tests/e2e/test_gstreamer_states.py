@@ -552,4 +552,15 @@ def test_x265_starts_again_with_a_higher_bit_rate(link, pipelines):
     sender.get_element("encoder").set_property("bitrate", 1500)
     change_state(sender, Gst.State.PLAYING)
     sender.wait_for_frames(1)
-    assert "vbv-maxrate=1500:" in sender.get_encoder_property("option-string")
+    assert sender.get_encoder_property("option-string").endswith("vbv-bufsize=150")
+
+
+def test_x265_follows_a_higher_bit_rate_while_playing(link, pipelines):
+    pipelines.start_receiver(link.gateway)
+    sender = pipelines.start_sender(
+        link.robot,
+        encoder="x265enc name=encoder tune=zerolatency speed-preset=ultrafast bitrate=300")
+    sender.wait_for_frames(3)
+    sender.get_element("encoder").set_property("bitrate", 1500)
+    wait_until(lambda: 8 * sum(frame.size for frame in sender.frames[-30:]) > 900_000,
+               "30 frames have three times the initial bit rate")
