@@ -1,16 +1,25 @@
 #!/usr/bin/python3
-"""Measure how much of the video of two cameras is damaged with mpdgram, SRT and RTP.
+"""Measure the picture that a remote driver gets with mpdgram, SRT and RTP.
 
-Each run encodes two 1.5 Mbit/s H.264 streams in real time, and sends them through
-`mpdgram emulator` beside 50 Hz telemetry and 20 Hz commands. A frame is damaged if it is missing or
-decodes differently from the sent stream. Needs the packages of scripts/packages/test.txt.
+Each run encodes H.264 streams in real time, and sends them through `mpdgram emulator` beside 50 Hz
+telemetry and 20 Hz commands. A frame is shown if it is exact, or is marked as concealed. Needs the
+packages of scripts/packages/test.txt.
+
+frozen     The time in gaps of over 120 ms between shown frames, less a frame interval for each
+missing    Frames that are not shown
+concealed  Frames that are shown with replaced slices, or that depend on such a frame
+age        Of the picture on the display, over time, from the encoder's input
+PSNR       The mean of the first camera's shown frames, and of its concealed ones, in luma
+ramp       From the start of the cameras, or of --takeover, to a lasting 90% of the bit rate
 """
 
 import argparse
+import bisect
 import contextlib
 import dataclasses
 import itertools
 import json
+import math
 import os
 import signal
 import statistics
@@ -22,117 +31,178 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from video_camera import FRAME_RATE, Camera, create_clip
-from video_transports import TRANSPORTS, Mpdgram
+from video_transports import MAX_CAMERA_COUNT, TRANSPORTS, Mpdgram, Transport
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[1]
-CAMERA_COUNT = 2
 TICK_RATE = 100
 SETUP_DURATION_S = 2
+WARMUP_DURATION_S = 5
 DRAIN_DURATION_S = 1
+MAX_UNFROZEN_GAP_S = 0.12
 
 
 class Scenario:
     def __init__(self, path: Path) -> None:
         document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        first_event = document.get("event", [{}])[0]
         self.path = path.resolve()
         self.duration_s: float = document["duration_s"]
-        self.fault_start_s: float = first_event.get("at_s", 0)
-        self.fault_end_s: float = first_event.get("until_s", self.duration_s)
-        self.has_gateway_crash = first_event.get("action") == "kill"
+        self.gateway_crash_ticks = [round(event["at_s"] * TICK_RATE)
+                                    for event in document.get("event", [])
+                                    if event.get("action") == "kill"]
 
 
 @dataclasses.dataclass
-class CameraResult:
+class RunResult:
     case: str
     transport: str
     seed: int
-    damaged_percent: float
-    damaged_s: float
-    damage_intervals: list[tuple[int, int]]  # The index of the first frame, and the frame count.
-    median_delay_ms: float
-    mbps_during_fault: float
     is_emulator_valid: bool
+    frozen_percent: float
+    missing_percent: float
+    concealed_percent: float
+    median_age_ms: float
+    p99_age_ms: float
+    mbps: float
+    psnr_db: float | None
+    concealed_psnr_db: float | None
+    ramp_s: float | None
 
 
-def find_intervals(flags: list[bool]) -> list[tuple[int, int]]:
-    groups = itertools.groupby(range(len(flags)), flags.__getitem__)
-    return [(run[0], len(run)) for is_set, indices in groups if is_set and (run := list(indices))]
+COLUMNS = {"frozen_percent": "frozen, %", "missing_percent": "missing, %",
+           "concealed_percent": "concealed, %", "median_age_ms": "median age, ms",
+           "p99_age_ms": "p99 age, ms", "mbps": "Mbit/s", "psnr_db": "PSNR, dB",
+           "concealed_psnr_db": "concealed PSNR, dB", "ramp_s": "ramp, s"}
 
 
-def run_case(
-    arguments: argparse.Namespace, clip: Path, scenario: Scenario, transport_name: str, seed: int
-) -> list[CameraResult]:
+def compute_mean(values: list[float]) -> float | None:
+    return statistics.fmean(values) if values else None
+
+
+def measure_picture(cameras: list[Camera], duration_s: float) -> dict[str, float | None]:
+    """Return the figures of RunResult for the `duration_s` after the warm-up."""
+    indices = range(WARMUP_DURATION_S * FRAME_RATE,
+                    round((WARMUP_DURATION_S + duration_s) * FRAME_RATE))
+    measured_frames, gaps, ages, psnrs = [], [], [], []
+    for camera in cameras:
+        frames = camera.list_shown_frames()
+        measured_frames += [frame for frame in frames if frame.frame_index in indices]
+        start, end = (camera.captures[index].time for index in (indices.start, indices.stop))
+        arrivals = [frame.time for frame in frames]
+        times = [start, *(arrival for arrival in arrivals if start < arrival < end), end]
+        gaps += [later - earlier for earlier, later in itertools.pairwise(times)]
+        capture_times = [start, *(camera.captures[frame.frame_index].time for frame in frames)]
+        for step in range(round(1000 * duration_s)):
+            now = start + step / 1000
+            ages.append(now - capture_times[bisect.bisect(arrivals, now)])
+        if camera is cameras[0] and frames:
+            psnrs = [(psnr, frame) for psnr, frame in zip(camera.measure_psnr(frames), frames)
+                     if frame.frame_index in indices]
+    frame_count = len(indices) * len(cameras)
+    percentiles = statistics.quantiles(ages, n=100)
+    frozen_frame_count = sum(gap * FRAME_RATE - 1 for gap in gaps if gap > MAX_UNFROZEN_GAP_S)
+    concealed_count = sum(frame.is_concealed for frame in measured_frames)
+    return {
+        "frozen_percent": 100 * frozen_frame_count / frame_count,
+        "missing_percent": 100 * (1 - len(measured_frames) / frame_count),
+        "concealed_percent": 100 * concealed_count / frame_count,
+        "median_age_ms": 1000 * percentiles[49],
+        "p99_age_ms": 1000 * percentiles[98],
+        "mbps": 8e-6 * sum(len(frame.data) for frame in measured_frames) / duration_s,
+        "psnr_db": compute_mean([psnr for psnr, _ in psnrs]),
+        "concealed_psnr_db": compute_mean([psnr for psnr, frame in psnrs if frame.is_concealed])}
+
+
+def find_ramp_duration(bitrate_ratios: list[float]) -> float | None:
+    """Return the seconds before the first whole second of ticks with at least 90% of the rate."""
+    return next((tick / TICK_RATE for tick in range(len(bitrate_ratios) - TICK_RATE)
+                 if min(bitrate_ratios[tick:tick + TICK_RATE]) >= 0.9), None)
+
+
+def play_scenario(arguments: argparse.Namespace, scenario: Scenario, transport: Transport,
+                  cameras: list[Camera]) -> list[float]:
+    """Return the share of the full bit rate that the encoders had at each tick of the ramp."""
+    start_time = time.monotonic() + WARMUP_DURATION_S
+    for camera in cameras:  # The cameras' phases are evenly spaced.
+        camera.start_capture()
+        transport.run_until(time.monotonic() + 1 / FRAME_RATE / len(cameras))
+    bitrate_ratios: list[float] = []
+    for tick in range(-WARMUP_DURATION_S * TICK_RATE,
+                      math.ceil((scenario.duration_s + DRAIN_DURATION_S) * TICK_RATE)):
+        transport.run_until(start_time + tick / TICK_RATE)
+        transport.send_control_traffic(has_telemetry=tick % 2 == 0, has_command=tick % 5 == 0)
+        if tick == 0:
+            transport.emulator.send_signal(signal.SIGUSR1)
+        if isinstance(transport, Mpdgram) and tick == 0 and arguments.takeover:
+            transport.operator_process.start()
+            bitrate_ratios.clear()
+        if isinstance(transport, Mpdgram) and tick in scenario.gateway_crash_ticks:
+            transport.kill_gateway()
+        bitrate_ratios.append(statistics.fmean(camera.get_bitrate_kbps() for camera in cameras)
+                              / arguments.bitrate_kbps)
+    return bitrate_ratios
+
+
+def run_case(arguments: argparse.Namespace, clip: Path, scenario: Scenario, transport_name: str,
+             seed: int) -> RunResult:
     with TRANSPORTS[transport_name](arguments.build_dir.resolve() / "mpdgram") as transport:
         if isinstance(transport, Mpdgram):
             transport.operator_delay_ms = arguments.operator_delay_ms
         transport.connect(scenario.path, seed)
+        if isinstance(transport, Mpdgram) and arguments.takeover:
+            transport.operator_process.stop()
         cameras = [
-            transport.enter_context(
-                contextlib.closing(Camera(clip, arguments.camera_delay_ms, *elements)))
-            for elements in map(transport.get_elements, range(CAMERA_COUNT))]
+            transport.enter_context(contextlib.closing(
+                Camera(clip, arguments.bitrate_kbps, arguments.camera_delay_ms, *elements)))
+            for elements in map(transport.get_elements, range(arguments.camera_count))]
         transport.run_until(time.monotonic() + SETUP_DURATION_S)
-        transport.emulator.send_signal(signal.SIGUSR1)
-        start_time = time.monotonic()
-        for camera in cameras:
-            camera.start_capture()
-        for tick in range(round((scenario.duration_s + DRAIN_DURATION_S) * TICK_RATE)):
-            transport.run_until(start_time + tick / TICK_RATE)
-            transport.send_control_traffic(has_telemetry=tick % 2 == 0, has_command=tick % 5 == 0)
-            if scenario.has_gateway_crash and tick == round(scenario.fault_start_s * TICK_RATE):
-                assert isinstance(transport, Mpdgram)
-                transport.kill_gateway()
+        bitrate_ratios = play_scenario(arguments, scenario, transport, cameras)
         is_emulator_valid = transport.emulator.stop() == 0
-    results = []
-    for camera in cameras:
-        frame_count = round(scenario.duration_s * FRAME_RATE)
-        intact_indices = camera.find_intact_frames()
-        flags = [index not in intact_indices for index in range(frame_count)]
-        bit_rate = camera.get_bit_rate(scenario.fault_start_s, scenario.fault_end_s)
-        results.append(CameraResult(
-            case=scenario.path.stem,
-            transport=transport_name,
-            seed=seed,
-            damaged_percent=100 * statistics.fmean(flags),
-            damaged_s=sum(flags) / FRAME_RATE,
-            damage_intervals=find_intervals(flags),
-            median_delay_ms=1000 * statistics.median(camera.get_delays() or [float("nan")]),
-            mbps_during_fault=bit_rate / 1e6,
-            is_emulator_valid=is_emulator_valid))
-    return results
+    if arguments.save_dir:
+        path = arguments.save_dir / f"{scenario.path.stem}-{transport_name}-{seed}.h264"
+        path.write_bytes(b"".join(frame.data for frame in cameras[0].list_shown_frames()))
+    return RunResult(scenario.path.stem, transport_name, seed, is_emulator_valid,
+                     ramp_s=find_ramp_duration(bitrate_ratios),
+                     **measure_picture(cameras, scenario.duration_s))  # type: ignore[arg-type]
 
 
-def print_table(results: list[CameraResult]) -> None:
-    print("| case | transport | damaged frames | mean damage | worst camera | median delay "
-          "| bit rate during the fault | overloaded runs |")
-    print("| --- " * 8 + "|")
+def print_table(results: list[RunResult]) -> None:
+    """Print the mean and the range of each figure over the runs of a case and a transport."""
+    print(f"| case | transport | {' | '.join(COLUMNS.values())} | overloaded runs |")
+    print("| --- " * (len(COLUMNS) + 3) + "|")
     for key in dict.fromkeys((result.case, result.transport) for result in results):
         runs = [result for result in results if (result.case, result.transport) == key]
-        invalid_seeds = {run.seed for run in runs if not run.is_emulator_valid}
-        print(f"| {' | '.join(key)}"
-              f" | {statistics.fmean(run.damaged_percent for run in runs):.1f}%"
-              f" | {statistics.fmean(run.damaged_s for run in runs):.2f} s"
-              f" | {max(run.damaged_s for run in runs):.2f} s"
-              f" | {statistics.fmean(run.median_delay_ms for run in runs):.0f} ms"
-              f" | {statistics.fmean(run.mbps_during_fault for run in runs):.2f} Mbit/s"
-              f" | {len(invalid_seeds)} of {len(runs) // CAMERA_COUNT} |")
+        cells = list(key)
+        for name in COLUMNS:
+            values = [value for run in runs if (value := getattr(run, name)) is not None]
+            cells.append(f"{statistics.fmean(values):.1f} ({min(values):.1f}-{max(values):.1f})"
+                         if values else "")
+        cells.append(f"{sum(not run.is_emulator_valid for run in runs)} of {len(runs)}")
+        print(f"| {' | '.join(cells)} |")
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument(
         "scenarios", nargs="*", type=Path, help="default: scenarios/video/*.toml",
         default=sorted(REPOSITORY_ROOT.glob("scenarios/video/*.toml")))
     parser.add_argument("--build-dir", type=Path, default=REPOSITORY_ROOT / "build")
     parser.add_argument("--transport", action="append", choices=TRANSPORTS, help="default: all")
+    parser.add_argument("--video", type=Path, help="a file for ffmpeg; default: a synthetic zoom")
+    parser.add_argument("--camera-count", type=int, default=4,
+                        choices=range(1, MAX_CAMERA_COUNT + 1))
+    parser.add_argument("--bitrate-kbps", type=int, default=3000, help="the most of each camera")
     parser.add_argument("--camera-delay-ms", type=int, default=0)
-    parser.add_argument("--operator-delay-ms", type=int, default=0,
+    parser.add_argument("--operator-delay-ms", type=int, default=10,
                         help="one way, between mpdgram's gateways and its operator")
+    parser.add_argument("--takeover", action="store_true",
+                        help="start mpdgram's operator only after the warm-up")
     parser.add_argument("--first-seed", type=int, default=1)
-    parser.add_argument("--seed-count", type=int, default=5)
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4),
-                        help="concurrent runs; default: one per four cores")
-    parser.add_argument("--json", action="store_true", help="print a line for each camera and run")
+    parser.add_argument("--seed-count", type=int, default=3)
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 6),
+                        help="concurrent runs; default: one per six cores")
+    parser.add_argument("--save-dir", type=Path, help="gets the first camera's shown frames")
+    parser.add_argument("--json", action="store_true", help="print a line for each run")
     return parser.parse_args()
 
 
@@ -146,17 +216,19 @@ def main() -> None:
     cases = [(scenario, transport, arguments.first_seed + index)
              for index in range(arguments.seed_count) for scenario in scenarios
              for transport in arguments.transport or TRANSPORTS
-             if transport == "mpdgram" or not scenario.has_gateway_crash]
+             if issubclass(TRANSPORTS[transport], Mpdgram)
+             or not (scenario.gateway_crash_ticks or arguments.takeover)]
     with contextlib.ExitStack() as stack:
-        clip = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "clip.yuv"
-        create_clip(clip, max(scenario.duration_s for scenario in scenarios))
-        pool = ProcessPoolExecutor(arguments.jobs)
+        clip = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        create_clip(clip, arguments.video)
+        pool = ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1)
         stack.callback(pool.shutdown, cancel_futures=True)
-        runs = [pool.submit(run_case, arguments, clip, *case) for case in cases]
-        results = [result for run in runs for result in run.result()]
-    if arguments.json:
-        print(*(json.dumps(dataclasses.asdict(result)) for result in results), sep="\n")
-    else:
+        results = []
+        for run in [pool.submit(run_case, arguments, clip, *case) for case in cases]:
+            results.append(run.result())
+            if arguments.json:
+                print(json.dumps(dataclasses.asdict(results[-1])), flush=True)
+    if not arguments.json:
         print_table(results)
 
 

@@ -12,25 +12,29 @@ from process_group import TIMEOUT_S, BenchmarkGroup, Process, read_path_argument
 
 TELEMETRY_SIZE = 200
 COMMAND_SIZE = 40
+MAX_CAMERA_COUNT = 6
+RECEIVE_BUFFER_SIZE = 1 << 21
 
 
 class Transport(BenchmarkGroup):
     emulator: Process
 
-    def start_emulator(self, scenario: Path, seed: int) -> list[str]:
+    def start_emulator(self, scenario: Path, seed: int, *options: str) -> list[str]:
         """Return the robot's --path arguments."""
-        self.emulator, path_arguments = self.launch_emulator(scenario, seed)
+        self.emulator, path_arguments = self.launch_emulator(scenario, seed, *options)
         return path_arguments
 
-    def launch_emulator(self, scenario: Path, seed: int) -> tuple[Process, list[str]]:
+    def launch_emulator(self, scenario: Path, seed: int,
+                        *options: str) -> tuple[Process, list[str]]:
         """Return an emulator, and the --path arguments that lead to the ports 7000 and 7001."""
         emulator = self.start_mpdgram(
-            "emulator", str(scenario), f"--seed={seed}", "--wait-for-signal",
+            "emulator", str(scenario), f"--seed={seed}", "--wait-for-signal", *options,
             f"--gateway={self.host}:7000", f"--gateway={self.host}:7001")
         return emulator, read_path_arguments(emulator)[0]
 
     def open_socket(self, port: int = 0) -> socket.socket:
         udp_socket = self.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_SIZE)
         udp_socket.bind((self.host, port))
         return udp_socket
 
@@ -79,11 +83,11 @@ class Mpdgram(Transport):
                 "gateway", f"--key={port}.key", f"--state-dir={port}", f"--listen={address}",
                 "--robots=robots", "--operators=operators")
         self.start_mpdgram("robot", "--key=robot.key", "--state-dir=robot", *contacts,
-                           *self.start_emulator(scenario, seed))
-        operator = self.start_mpdgram(
+                           *self.start_emulator(scenario, seed, "--report-queues=robot"))
+        self.operator_process = self.start_mpdgram(
             "operator", "robot", "--key=operator.key", "--state-dir=operator",
             f"--timeout-s={TIMEOUT_S}", *contacts, *self.start_operator_link(seed))
-        operator.wait_for_log("acquired the lease")
+        self.operator_process.wait_for_log("acquired the lease")
         self.ignore_refusal = contextlib.suppress(mpdgram.RefusedError)
         self.robot, self.operator = (
             self.enter_context(mpdgram.open_client(mpdgram.ClientConfig(
@@ -113,6 +117,14 @@ class Mpdgram(Transport):
         self.gateways[self.robot.get_peer(0).name].send_signal(signal.SIGKILL)
 
 
+class MpdgramSlices(Mpdgram):
+    """The same with the settings for driving, which conceal a lost slice."""
+
+    def get_elements(self, camera_index: int) -> tuple[str, str]:
+        sink, source = super().get_elements(camera_index)
+        return f"{sink} send-slices=true", f"{source} conceal=true"
+
+
 class SinglePath(Transport):
     """Tunnels UDP flows through the first path, since the emulator relays one socket per path.
 
@@ -120,8 +132,8 @@ class SinglePath(Transport):
     latest sender to that end's ingress port or, before there is one, to the flow's egress port.
     """
 
-    FLOW_COUNT = 5
-    CONTROL_FLOW = 4
+    CONTROL_FLOW = 2 * MAX_CAMERA_COUNT
+    FLOW_COUNT = CONTROL_FLOW + 1
 
     @staticmethod
     def get_port(flow: int, is_robot_end: bool, is_ingress: bool = True) -> int:
@@ -178,7 +190,9 @@ class Srt(SinglePath):
 
 
 class Rtp(SinglePath):
-    """rtpbin with the AVPF profile. After a loss, the receiver requests a keyframe over RTCP."""
+    """rtpbin with the AVPF profile, and retransmissions within SRT's 120 ms. After a loss that
+    remains, the receiver requests a keyframe over RTCP.
+    """
 
     def get_elements(self, camera_index: int) -> tuple[str, str]:
         def make_sink(flow: int, is_robot_end: bool) -> str:
@@ -186,16 +200,20 @@ class Rtp(SinglePath):
             return f"udpsink host={self.host} port={port} sync=false async=false"
 
         def make_source(flow: int, is_robot_end: bool) -> str:
-            return f"udpsrc address={self.host} port={self.get_port(flow, is_robot_end, False)}"
+            port = self.get_port(flow, is_robot_end, False)
+            return f"udpsrc address={self.host} port={port} buffer-size={RECEIVE_BUFFER_SIZE}"
 
         media_flow, feedback_flow = 2 * camera_index, 2 * camera_index + 1
-        return (f"{PAYLOADER} ! rtp.send_rtp_sink_0 rtpbin name=rtp rtp-profile=avpf "
+        return (f"{PAYLOADER} ! rtprtxqueue max-size-packets=1000 ! rtp.send_rtp_sink_0 "
+                "rtpbin name=rtp rtp-profile=avpf "
                 f"rtp.send_rtp_src_0 ! {make_sink(media_flow, True)} "
                 f"{make_source(feedback_flow, True)} ! rtp.recv_rtcp_sink_0",
-                "rtpbin name=rtp rtp-profile=avpf latency=10 do-lost=true "
-                f"{make_source(media_flow, False)} caps={RTP_CAPS},rtcp-fb-nack-pli=true "
+                "rtpbin name=rtp rtp-profile=avpf latency=120 do-lost=true do-retransmission=true "
+                f"{make_source(media_flow, False)} "
+                f"caps={RTP_CAPS},rtcp-fb-nack=true,rtcp-fb-nack-pli=true "
                 f"! rtp.recv_rtp_sink_0 rtp.send_rtcp_src_0 ! {make_sink(feedback_flow, False)} "
                 "rtp. ! rtph264depay request-keyframe=true")
 
 
-TRANSPORTS: dict[str, type[Transport]] = {"mpdgram": Mpdgram, "srt": Srt, "rtp": Rtp}
+TRANSPORTS: dict[str, type[Transport]] = {
+    "mpdgram": Mpdgram, "mpdgram-slices": MpdgramSlices, "srt": Srt, "rtp": Rtp}

@@ -28,12 +28,16 @@ using PacketObserver =
 using ForwardObserver = std::function<void(std::size_t worker_index, const emulation::Flow& flow,
                                            Duration transit_time)>;
 
+/// Called on the same thread with the bytes in an uplink's queue, at its `queue_report_interval`.
+using QueueObserver = std::function<void(const emulation::Flow& flow, std::size_t queued_bytes)>;
+
 struct EmulatorConfig {
   emulation::NetworkConfig network;
   RelayLayout layout;
   std::vector<SocketAddress> gateways;
   PacketObserver observer;           ///< Optional.
   ForwardObserver forward_observer;  ///< Optional. Not called for redundant copies.
+  QueueObserver queue_observer;      ///< Optional. Only for the first robot.
 };
 
 /// How faithfully the emulator kept real time between the start of traffic and its end.

@@ -81,8 +81,8 @@ void EmulatorWorker::relay_packets(const std::stop_token& stop_token) {
   TimePoint background_time = io::read_host_time();
   while (!stop_token.stop_requested()) {
     const TimePoint start = io::read_host_time();
-    auto tokens =
-        poller_.wait_for_events(std::min(io::get_timeout(start, queue_.get_next_time()), kMaxWait));
+    const TimePoint wake_time = std::min(queue_.get_next_time(), report_queues(start));
+    auto tokens = poller_.wait_for_events(std::min(io::get_timeout(start, wake_time), kMaxWait));
     while (!tokens.empty()) {
       for (const std::uint64_t token : tokens) {
         receive_packets(token);
@@ -99,6 +99,21 @@ void EmulatorWorker::relay_packets(const std::stop_token& stop_token) {
     }
     std::this_thread::sleep_for(start + kIterationInterval - io::read_host_time());
   }
+}
+
+TimePoint EmulatorWorker::report_queues(TimePoint now) {
+  TimePoint report_time = kNever;
+  for (emulation::Flow flow; config_.queue_observer && index_ == 0 && flow.path < path_count_;
+       ++flow.path) {
+    if (auto* const reporter =
+            model_.has_link(0, flow.path) ? model_.find_queue_reporter(flow) : nullptr) {
+      if (const auto queued_bytes = reporter->poll_report(now)) {
+        config_.queue_observer(flow, *queued_bytes);
+      }
+      report_time = std::min(report_time, reporter->get_report_time());
+    }
+  }
+  return report_time;
 }
 
 EmulatorResult EmulatorWorker::get_result() const {
@@ -208,6 +223,11 @@ void EmulatorWorker::enter_link(const emulation::Flow& flow, const ReceivedPacke
     config_.observer(index_, received.arrival_time, flow, received.bytes);
   }
   emulation::Packet packet = pool_.make_packet(received.arrival_time, flow, received.bytes);
+  if (config_.queue_observer && flow.robot == 0 && flow.direction == emulation::Direction::up) {
+    if (emulation::QueueReporter* const reporter = model_.find_queue_reporter(flow)) {
+      reporter->add_packet(received.arrival_time, packet.get_wire_size());
+    }
+  }
   const bool is_admitted = model_.enter_link(packet, result_.network);
   schedule_next_stage(std::move(packet), is_admitted);
 }

@@ -57,6 +57,8 @@ class EmulatorWorker {
   void enter_link(const emulation::Flow& flow, const ReceivedPacket& received);
   void schedule_next_stage(emulation::Packet packet, bool is_admitted);
   void process_due_packets();
+  /// Returns when the next report is due.
+  TimePoint report_queues(TimePoint now);
   void forward_packet(const emulation::Packet& packet);
   io::UdpSocket* find_sending_socket(const emulation::Packet& packet);
 

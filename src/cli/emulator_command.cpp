@@ -12,6 +12,7 @@
 #include "lab/emulator/emulator.h"
 #include "lab/scenario/loader.h"
 #include "lab/scenario/network_builder.h"
+#include "mpdgram/client.h"
 #include "runtime/io/clock.h"
 #include "runtime/io/event_sources.h"
 #include "runtime/io/output_file.h"
@@ -24,6 +25,7 @@ struct EmulatorArguments {
   std::filesystem::path scenario_path;
   scenario::Overrides overrides{.is_simulated = false};
   std::filesystem::path report_path;
+  std::filesystem::path robot_socket_path;
   std::vector<std::string> gateways;
   std::string listen = "127.0.0.1:0";
   emulator::RelayLayout layout;
@@ -44,6 +46,22 @@ Result<emulator::EmulatorConfig> make_emulator_config(const EmulatorArguments& a
       return make_error("--gateway: {}", gateway.error().message);
     }
     config.gateways.push_back(*gateway);
+  }
+  if (!arguments.robot_socket_path.empty()) {
+    auto client = open_client({.socket_path = arguments.robot_socket_path,
+                               .reply_timeout = Duration::zero(),
+                               .allows_absent_daemon = true});
+    if (!client) {
+      return make_error("--report-queues: {}", client.error().message);
+    }
+    config.queue_observer = [&scenario, robot = std::shared_ptr<Client>{*std::move(client)}](
+                                const emulation::Flow& flow, std::size_t queued_bytes) {
+      robot->process();
+      while (robot->poll_event()) {
+      }
+      // It fails only until the daemon has started, and the next report replaces it.
+      (void)robot->report_path_queue(scenario.paths[flow.path].name, queued_bytes);
+    };
   }
   return config;
 }
@@ -151,6 +169,10 @@ void add_emulator_command(CLI::App& app, int& exit_status) {
           "--first-robot-port", arguments->layout.first_robot_port,
           "Identify robots by consecutive source ports, so that they can run on other hosts")
       ->type_name("PORT");
+  command
+      .add_option("--report-queues", arguments->robot_socket_path,
+                  "Report the queues of paths with queue_report_ms to the first robot's daemon")
+      ->type_name("STATE_DIR");
   command.add_flag("--wait-for-signal", arguments->waits_for_signal,
                    "Keep the initial link settings, and start the scenario's clock on SIGUSR1");
   command.footer(

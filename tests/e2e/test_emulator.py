@@ -57,6 +57,7 @@ def test_applies_events_from_the_start_signal_and_reports_traffic(fleet, scenari
     (["--gateway", "7000"], "--gateway"),
     (["--gateway", "{0}"], "repeated"),
     (["--listen", "{0}"], "cannot bind"),
+    (["--report-queues", "x" * 200], "--report-queues"),
     (["--listen", "127.0.0.1:65535"], "exceed port 65535"),
 ])
 def test_rejects_bad_arguments(fleet, scenario_path, arguments, expected_error):
