@@ -48,6 +48,9 @@ set(MPDGRAM_PROGRAM_LAYERS
   src/daemon/status
   src/daemon/takeover
   src/daemon/services
+  src/console/session
+  src/console/server
+  src/console
   lab/emulation
   lab/emulator
   lab/report
@@ -62,4 +65,4 @@ set(MPDGRAM_PROGRAM_LAYERS
   src/cli)
 
 # Matches the modules that must not use I/O, clocks, threads or global randomness.
-set(MPDGRAM_SANS_IO_PATTERN "^src/(base|core|grant|takeover|video)")
+set(MPDGRAM_SANS_IO_PATTERN "^src/(base|console/session|core|grant|takeover|video)")

@@ -4,6 +4,7 @@ target_link_libraries(mpdgram_cli_objects PUBLIC
   absl::time
   CLI11::CLI11
   mpdgram_bench
+  mpdgram_console
   mpdgram_emulator
   mpdgram_program
   mpdgram_report

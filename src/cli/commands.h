@@ -27,6 +27,7 @@ void add_grant_command(CLI::App& app, int& exit_status);
 void add_gateway_command(CLI::App& app, int& exit_status);
 void add_robot_command(CLI::App& app, int& exit_status);
 void add_operator_command(CLI::App& app, int& exit_status);
+void add_console_command(CLI::App& app, int& exit_status);
 void add_lease_command(CLI::App& app, int& exit_status);
 void add_observe_command(CLI::App& app, int& exit_status);
 void add_path_command(CLI::App& app, int& exit_status);

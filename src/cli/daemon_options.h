@@ -20,13 +20,12 @@ template <typename Config>
 Config& configure_daemon_command(CLI::App& command, Result<void> (*run_daemon)(const Config&),
                                  int& exit_status) {
   const auto config = std::make_shared<Config>();
-  add_setting_options(command, daemon::list_settings(*config));
+  add_setting_options(command, list_settings(*config));
   command.callback([&command, &exit_status, config, run_daemon] {
     daemon::block_hangup_signal();
-    const auto loaded =
-        apply_setting_options(command, daemon::list_settings(*config)).and_then([&] {
-          return daemon::complete_config(*config);
-        });
+    const auto loaded = apply_setting_options(command, list_settings(*config)).and_then([&] {
+      return complete_config(*config);
+    });
     if (!loaded) {
       exit_status = report_error(loaded.error());
     } else if (command.count("--check") == 0) {

@@ -60,6 +60,7 @@ int run_command(std::span<char*> arguments) {
   add_gateway_command(app, exit_status);
   add_robot_command(app, exit_status);
   add_operator_command(app, exit_status);
+  add_console_command(app, exit_status);
   add_lease_command(app, exit_status);
   add_observe_command(app, exit_status);
   add_path_command(app, exit_status);

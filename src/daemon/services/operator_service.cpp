@@ -27,23 +27,12 @@ namespace {
 constexpr std::uint64_t kTakeoverTimerToken = kPortTokenCount;
 constexpr std::uint64_t kEndpointToken = kTakeoverTimerToken + 1;
 
-/// Release 0.4.0 and earlier kept a log per gateway.
-void delete_expired_link_segments(const RobotConfig& config) {
-  std::error_code error;
-  for (std::size_t index = 0;; ++index) {
-    const auto directory = config.state_directory / fmt::format("gateway-{}", index);
-    if (!config.log_retention || !exists(directory, error)) {
-      return;
-    }
-    log::Retention{directory / log::kLogDirectoryName, *config.log_retention,
-                   std::make_shared<log::SegmentWriteTimes>()}
-        .delete_expired_segments(io::read_host_time(), std::chrono::system_clock::now());
-  }
-}
-
-Result<std::unique_ptr<api::InternalStation>> open_station(RobotConfig config, Payload credential) {
-  config.policy = takeover::make_lease_policy(config.policy);  // Both legs have precedence.
-  return api::open_socket_station(config, io::Clock{}, nullptr, credential);
+Result<std::unique_ptr<api::InternalStation>> open_station(
+    const OperatorServiceConfig& config, std::shared_ptr<driver::GatewayStore> shared_gateways) {
+  RobotConfig endpoint = config.endpoint;
+  endpoint.policy = takeover::make_lease_policy(endpoint.policy);  // Both legs have precedence.
+  return api::open_socket_station(endpoint, io::Clock{}, std::move(shared_gateways),
+                                  config.credential);
 }
 
 takeover::StationConfig make_station_config(const OperatorServiceConfig& config,
@@ -341,12 +330,27 @@ auto follow_grant_file(const OperatorServiceConfig& config, Worker& worker,
 
 }  // namespace
 
+void delete_expired_segments(const RobotConfig& config, std::string_view directory_prefix) {
+  std::error_code error;
+  for (std::size_t index = 0;; ++index) {
+    const auto directory = config.state_directory / fmt::format("{}{}", directory_prefix, index);
+    if (!config.log_retention || !exists(directory, error)) {
+      return;
+    }
+    log::Retention{directory / log::kLogDirectoryName, *config.log_retention,
+                   std::make_shared<log::SegmentWriteTimes>()}
+        .delete_expired_segments(io::read_host_time(), std::chrono::system_clock::now());
+  }
+}
+
 Result<std::unique_ptr<EmbeddedOperator>> open_embedded_operator(
-    Duration acquire_timeout, io::Poller& poller, std::unique_ptr<api::InternalStation> endpoint) {
-  return io::Timer::open().and_then([&](io::Timer timer) {
-    auto service =
-        std::make_unique<OperatorService>(OperatorServiceConfig{.acquire_timeout = acquire_timeout},
-                                          poller, std::move(timer), std::move(endpoint), nullptr);
+    const OperatorServiceConfig& config, std::shared_ptr<driver::GatewayStore> shared_gateways,
+    io::Poller& poller) {
+  auto timer = io::Timer::open();
+  auto station = open_station(config, std::move(shared_gateways));
+  return check_all(timer, station).and_then([&] {
+    auto service = std::make_unique<OperatorService>(config, poller, std::move(*timer),
+                                                     std::move(*station), nullptr);
     return service->add_descriptors(poller).map(
         [&]() -> std::unique_ptr<EmbeddedOperator> { return std::move(service); });
   });
@@ -356,12 +360,12 @@ Result<void> run_operator(const OperatorServiceConfig& config) {
   const auto lock = log::lock_state_directory(config.endpoint.state_directory);
   auto supervisor = Supervisor::open(DaemonRole::operator_station, 1);
   auto timer = io::Timer::open();
-  auto station = check_all(lock, supervisor, timer).and_then([&] {
-    return open_station(config.endpoint, config.credential);
-  });
+  auto station =
+      check_all(lock, supervisor, timer).and_then([&] { return open_station(config, nullptr); });
   return check_all(station).and_then([&] {
-    const std::jthread retention_thread =
-        io::start_background_thread([&config] { delete_expired_link_segments(config.endpoint); });
+    // Release 0.4.0 and earlier kept a log per gateway.
+    const std::jthread retention_thread = io::start_background_thread(
+        [&config] { delete_expired_segments(config.endpoint, "gateway-"); });
     Worker& worker = supervisor->get_worker(0);
     auto service = std::make_unique<OperatorService>(
         config, worker.get_poller(), std::move(*timer), std::move(*station),

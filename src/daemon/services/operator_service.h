@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/socket_endpoints.h"
 #include "daemon/clients/daemon_control.h"
 #include "daemon/config/config.h"
 #include "daemon/ports/port_set.h"
@@ -16,8 +17,12 @@ class EmbeddedOperator : public Service, public DaemonControl {
 };
 
 /// Returns an operator without ports, whose applications end with it, so that it stores no epoch.
-/// `poller` must be its own, and outlive it.
+/// `poller` must be its own, and outlive it. See api::open_socket_station for `shared_gateways`.
 [[nodiscard]] Result<std::unique_ptr<EmbeddedOperator>> open_embedded_operator(
-    Duration acquire_timeout, io::Poller& poller, std::unique_ptr<api::InternalStation> endpoint);
+    const OperatorServiceConfig& config, std::shared_ptr<driver::GatewayStore> shared_gateways,
+    io::Poller& poller);
+
+/// Applies the retention to the logs in the state directory's `directory_prefix` + 0, 1, 2, ...
+void delete_expired_segments(const RobotConfig& config, std::string_view directory_prefix);
 
 }  // namespace mpdgram::daemon

@@ -132,8 +132,9 @@ Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
   if (!result) {
     return result;
   }
-  log_message(LogLevel::info, "{} started with public key {}", to_string(options.identity.role),
-              to_string(options.identity.public_key));
+  const auto& public_key = options.identity.public_key;
+  log_message(LogLevel::info, "{} started{}", to_string(options.identity.role),
+              public_key ? " with public key " + to_string(*public_key) : "");
 
   std::atomic<std::size_t> running_count = workers_.size();
   const WorkerPool pool{workers_, [&] {

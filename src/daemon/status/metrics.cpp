@@ -124,6 +124,17 @@ void add_zone_families(FamilyList& list, const StatusReport& report) {
       .add_samples<Resource>("resource", report.gateway->capacity);
 }
 
+void add_page_families(FamilyList& list, const StatusReport& report) {
+  std::array<std::size_t, kHealthCount> page_counts{};
+  for (const auto& snapshot : report.snapshots) {
+    for (const PageSnapshot& page : snapshot->pages) {
+      ++page_counts[static_cast<std::size_t>(page.causes.empty() ? Health::ok : Health::degraded)];
+    }
+  }
+  list.add_family("pages", "A console's pages by health.")
+      .add_samples<Health>("health", page_counts);
+}
+
 /// Adds a sample for each of `services`, which is 1 if it is in `true_services`.
 void add_service_samples(FamilyList& list, wire::ServiceSet services,
                          wire::ServiceSet true_services) {
@@ -175,6 +186,8 @@ std::string format_metrics(const StatusReport& report) {
     add_zone_families(list, report);
     add_service_families(list, get_service_states(report));
     add_fleet_families(list, report);
+  } else if (report.identity.role == DaemonRole::console) {
+    add_page_families(list, report);
   }
   return prometheus::TextSerializer{}.Serialize(list.take_families());
 }

@@ -78,6 +78,19 @@ struct RobotSnapshot {
   takeover::TakeoverDiagnosis diagnosis;
 };
 
+/// A browser's page on a console.
+struct PageSnapshot {
+  std::string name;  ///< Of its grant, like `role`.
+  std::string role;
+  SocketAddress address;
+  std::string driven_robot_name;  ///< Empty without one.
+  std::size_t observed_count = 0;
+  Duration rtt{};                ///< The least recent one of the last hop.
+  std::uint64_t rate_limit = 0;  ///< Of that hop in bits per second, or 0 if none is known.
+  ChannelCounters channels;
+  std::vector<std::string> causes;  ///< Its faults.
+};
+
 struct Snapshot {
   TimePoint time;
   Statistics totals;  ///< The connections and paths are in `peers` instead.
@@ -89,6 +102,7 @@ struct Snapshot {
   Duration cpu_time{};                ///< Of the worker, on all threads.
   std::thread::id thread;             ///< The one that ran the worker.
   std::vector<RobotSnapshot> robots;  ///< Only on an operator.
+  std::vector<PageSnapshot> pages;    ///< Only on a console.
   // Only on a gateway:
   RobotCounters robot_totals;
   gateway::ServiceStates service_states;  ///< Every worker has the same.

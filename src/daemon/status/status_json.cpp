@@ -149,6 +149,26 @@ Json convert_clients(const std::vector<ClientSnapshot>& clients) {
   return entries;
 }
 
+Json convert_pages(const StatusReport& report) {
+  Json entries = Json::array();
+  for (const auto& snapshot : report.snapshots) {
+    for (const PageSnapshot& page : snapshot->pages) {
+      entries.push_back(
+          {{"name", page.name},
+           {"role", page.role},
+           {"address", to_string(page.address)},
+           {"health", to_string(page.causes.empty() ? Health::ok : Health::degraded)},
+           {"causes", page.causes},
+           {"driven_robot", page.driven_robot_name.empty() ? Json{} : Json(page.driven_robot_name)},
+           {"observed_robots", page.observed_count},
+           {"rtt_ms", describe_milliseconds(page.rtt)},
+           {"rate_limit_bits_per_second", page.rate_limit == 0 ? Json{} : Json(page.rate_limit)},
+           {"channels", convert_counters(page.channels)}});
+    }
+  }
+  return entries;
+}
+
 Json convert_membership(const StatusReport& report) {
   const MembershipReport membership = build_membership_report(report);
   return {{"version", report.totals.gateway_list_version},
@@ -187,8 +207,9 @@ std::string format_status_json(const StatusReport& report) {
   }
   const Statistics& totals = report.totals;
   const auto& listen_address = report.identity.listen_address;
+  const auto& public_key = report.identity.public_key;
   Json document{{"role", to_string(report.identity.role)},
-                {"public_key", to_string(report.identity.public_key)},
+                {"public_key", public_key ? Json(to_string(*public_key)) : Json{}},
                 {"listen", listen_address ? Json(to_string(*listen_address)) : Json{}},
                 {"version", format_version(get_software_version())},
                 {"uptime_s", report.uptime / 1s},
@@ -209,6 +230,8 @@ std::string format_status_json(const StatusReport& report) {
     Json& robots = document["robots"] = Json::array();
     std::ranges::transform(report.snapshots.front()->robots, std::back_inserter(robots),
                            convert_robot);
+  } else if (report.identity.role == DaemonRole::console) {
+    document["pages"] = convert_pages(report);
   }
   visit_endpoint_statistics(make_statistic_writer(document), totals);
   if (report.gateway) {

@@ -109,21 +109,6 @@ void diagnose_channels(DaemonRole role, const PeerReport& peer, Messages& causes
   }
 }
 
-std::string describe_disconnection(TimePoint now, const PeerSnapshot& peer) {
-  const ConnectionSnapshot& state = peer.state;
-  std::string text = fmt::format("not connected for {} s", (now - state.change_time) / 1s);
-  if (state.rejection_reason) {
-    return text +
-           fmt::format(" (handshake rejected: {})", describe_rejection(*state.rejection_reason));
-  }
-  if (state.reset_reason) {
-    return text + fmt::format(" (reset: {})", to_string(*state.reset_reason));
-  }
-  const bool can_send =
-      std::ranges::count(peer.connection.paths, PathStatus::joining, &PathStatistics::status) > 0;
-  return can_send ? text + " (no answer; check the gateway's address and firewall)" : text;
-}
-
 void diagnose_peer(TimePoint now, TimePoint window_start_time, DaemonRole role, PeerReport& peer) {
   const PeerSnapshot& snapshot = *peer.snapshot;
   if (!snapshot.state.is_connected) {
@@ -323,6 +308,21 @@ bool is_faulty(const PathStatistics& path) {
          status != PathStatus::disabled && status != PathStatus::suspect;
 }
 
+std::string describe_disconnection(TimePoint now, const PeerSnapshot& peer) {
+  const ConnectionSnapshot& state = peer.state;
+  std::string text = fmt::format("not connected for {} s", (now - state.change_time) / 1s);
+  if (state.rejection_reason) {
+    return text +
+           fmt::format(" (handshake rejected: {})", describe_rejection(*state.rejection_reason));
+  }
+  if (state.reset_reason) {
+    return text + fmt::format(" (reset: {})", to_string(*state.reset_reason));
+  }
+  const bool can_send =
+      std::ranges::count(peer.connection.paths, PathStatus::joining, &PathStatistics::status) > 0;
+  return can_send ? text + " (no answer; check the gateway's address and firewall)" : text;
+}
+
 std::string describe_outage(const PathStatistics& path) {
   switch (get_two_way_status(path)) {
     case PathStatus::link_down:
@@ -341,7 +341,7 @@ std::string describe_outage(const PathStatistics& path) {
 }
 
 std::string_view to_string(DaemonRole role) {
-  constexpr std::array<std::string_view, 3> kNames{"gateway", "robot", "operator"};
+  constexpr std::array<std::string_view, 4> kNames{"gateway", "robot", "operator", "console"};
   return kNames[static_cast<std::size_t>(role)];
 }
 

@@ -15,11 +15,11 @@
 
 namespace mpdgram::daemon {
 
-enum class DaemonRole : std::uint8_t { gateway, robot, operator_station };
+enum class DaemonRole : std::uint8_t { gateway, robot, operator_station, console };
 
 struct DaemonIdentity {
   DaemonRole role = DaemonRole::gateway;
-  PublicKey public_key;
+  std::optional<PublicKey> public_key;  ///< A console has none.
   std::optional<SocketAddress> listen_address;
 };
 
@@ -90,6 +90,8 @@ struct StatusReport {
 using endpoint::get_two_way_status;
 /// Returns true if `path` cannot carry its share of the traffic in both directions.
 [[nodiscard]] bool is_faulty(const PathStatistics& path);
+/// Returns since when and why `peer` has no connection.
+[[nodiscard]] std::string describe_disconnection(TimePoint now, const PeerSnapshot& peer);
 /// Returns the status and its cause if `path` cannot carry the datagrams, or else an empty string.
 [[nodiscard]] std::string describe_outage(const PathStatistics& path);
 

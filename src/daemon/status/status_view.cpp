@@ -59,7 +59,10 @@ std::string format_counters(const Json& counters) {
 }
 
 std::string format_summary(const Json& status) {
-  std::string text = fmt::format("{} {}", get_text(status, "role"), get_text(status, "public_key"));
+  std::string text = get_text(status, "role");
+  if (!status.at("public_key").is_null()) {
+    text += " " + get_text(status, "public_key");
+  }
   if (!status.at("listen").is_null()) {
     text += " on " + get_text(status, "listen");
   }
@@ -217,6 +220,21 @@ std::string format_robots(const Json& robots, bool shows_paths) {
          (path_rows.size() > 1 ? format_table(path_rows) : "");
 }
 
+std::string format_pages(const Json& pages) {
+  std::vector<Row> rows{
+      {"PAGE", "ROLE", "ADDRESS", "HEALTH", "DRIVES", "OBSERVES", "RTT", "RATE LIMIT", "CAUSE"}};
+  for (const Json& page : pages) {
+    const Json& limit = page.at("rate_limit_bits_per_second");
+    rows.push_back({get_text(page, "name"), get_text(page, "role"), get_text(page, "address"),
+                    get_text(page, "health"), get_text(page, "driven_robot"),
+                    page.at("observed_robots").dump(),
+                    fmt::format("{:.1f} ms", get_number(page, "rtt_ms")),
+                    limit.is_null() ? "-" : fmt::format("{:.1f} Mbit/s", limit.get<double>() / 1e6),
+                    escape_text(fmt::format("{}", fmt::join(page.at("causes").get<Row>(), "; ")))});
+  }
+  return pages.empty() ? "no pages\n" : format_table(rows);
+}
+
 std::string format_clients(const Json& clients) {
   std::vector<Row> rows{{"CLIENT PID", "UID", "STATE", "SENT", "DELIVERED", "EXPIRED", "CHANNELS"}};
   for (const Json& client : clients) {
@@ -244,6 +262,11 @@ std::string format_text(const Json& status, const StatusViewOptions& options) {
 
   std::string text = format_summary(status);
   text += format_membership(status.at("gateway_list"), options.max_peer_count);
+  if (status.contains("pages")) {
+    return text + format_pages(status.at("pages")) +
+           fmt::format("\ndatagrams: {}\npages: {}\n", format_counters(status.at("datagrams")),
+                       format_counters(status.at("channels")));
+  }
   if (status.contains("robots")) {
     text += format_robots(status.at("robots"), options.shows_paths || !options.robot_name.empty());
     if (!options.robot_name.empty()) {

@@ -1,0 +1,1 @@
+"""Compares a page of `mpdgram console` in Chromium with a native operator, over one last hop."""

@@ -1,0 +1,2 @@
+mpdgram_add_module(console
+  DEPENDS mpdgram_console_server mpdgram_console_session mpdgram_daemon_services)

@@ -1,0 +1,145 @@
+#include "console/console_daemon.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "console/console_service.h"
+#include "daemon/common/logging.h"
+#include "daemon/config/peer_reloader.h"
+#include "daemon/services/supervisor.h"
+#include "runtime/io/background_thread.h"
+#include "runtime/log/state_lock.h"
+
+namespace mpdgram::console {
+namespace {
+
+std::vector<std::string> list_names(const std::vector<Peer>& robots) {
+  std::vector<std::string> names(robots.size());
+  std::ranges::transform(robots, names.begin(), &Peer::name);
+  std::ranges::sort(names);
+  return names;
+}
+
+class ConsoleDaemon final : public PageRegistry {
+ public:
+  ConsoleDaemon(const ConsoleConfig& config, daemon::Supervisor supervisor)
+      : config_(config),
+        issuers_(config.issuers),
+        robots_(config.robots_path, {}, config.robots,
+                [](const auto& /*robots*/) { return Result<void>{}; }),
+        rules_(std::make_shared<AccessRules>(
+            AccessRules{issuers_.make_verifier(), list_names(config.robots)})),
+        slots_(config.station.endpoint.state_directory, config.max_page_count),
+        supervisor_(std::move(supervisor)) {
+    while (services_.size() < config.worker_count) {
+      add_service();
+    }
+  }
+
+  Result<void> run_workers() {
+    // One thread more, so that a TLS handshake need not delay a command.
+    auto server = start_web_server(config_.server, config_.worker_count + 1,
+                                   std::bind_front(open_page_connection, std::ref(*this)));
+    if (!server) {
+      return tl::unexpected{server.error()};
+    }
+    server_ = std::move(*server);
+    daemon::log_message(daemon::LogLevel::info, "listening on {} for pages of {}",
+                        to_string(config_.server.listen_address),
+                        config_.server.site.origins.front());
+    if (!server_->has_bbr()) {
+      daemon::log_message(daemon::LogLevel::warning,
+                          "cannot use TCP BBR, so a page's lossy link carries little video; load "
+                          "tcp_bbr, and add it to net.ipv4.tcp_allowed_congestion_control");
+    }
+    auto result = supervisor_.run_workers(
+        {.identity = {daemon::DaemonRole::console, {}, config_.server.listen_address},
+         .state_directory = config_.station.endpoint.state_directory,
+         .metrics_address = config_.station.metrics_address,
+         .maintain_files = [this](bool is_requested) { return maintain_files(is_requested); }});
+    server_->stop_threads();
+    return result;
+  }
+
+  [[nodiscard]] std::shared_ptr<const AccessRules> get_rules() override {
+    const std::scoped_lock lock{mutex_};
+    return rules_;
+  }
+  [[nodiscard]] PageSlots& get_slots() override { return slots_; }
+  void start_page(AdmittedPage page) override {
+    const std::size_t index = page.slot->index % services_.size();
+    // The mailbox keeps a copy of the task, which must not keep the slot.
+    supervisor_.get_worker(index).post_task(
+        [service = services_[index], shared = std::make_shared<AdmittedPage>(std::move(page))] {
+          service->add_page(std::exchange(*shared, {}));
+        });
+  }
+
+ private:
+  void add_service() {
+    RobotConfig endpoint = config_.station.endpoint;
+    endpoint.state_directory /= fmt::format("worker-{}", services_.size());
+    std::error_code error;  // The store reports it.
+    create_directory(endpoint.state_directory, error);
+    daemon::Worker& worker = supervisor_.get_worker(services_.size());
+    auto service = std::make_unique<ConsoleService>(
+        PageContext{config_, std::make_shared<driver::GatewayStore>(endpoint, true), rules_},
+        worker.get_poller());
+    services_.push_back(service.get());
+    worker.set_service(std::move(service));
+  }
+
+  daemon::FileErrors maintain_files(bool is_requested) {
+    const auto robots = robots_.poll_peers(is_requested);
+    if (issuers_.poll_file(is_requested) || robots) {
+      const auto rules = std::make_shared<const AccessRules>(AccessRules{
+          issuers_.make_verifier(), robots ? list_names(*robots) : get_rules()->robot_names});
+      const std::scoped_lock lock{mutex_};
+      rules_ = rules;
+      for (std::size_t index = 0; index < services_.size(); ++index) {
+        supervisor_.get_worker(index).post_task(
+            [service = services_[index], rules] { service->set_rules(rules); });
+      }
+    }
+    if (is_requested) {
+      const auto result = server_->reload_certificate();
+      certificate_error_ = result ? "" : result.error().message;
+      if (!result) {
+        daemon::log_message(daemon::LogLevel::error, "{}", certificate_error_);
+      }
+    }
+    for (const std::string& error : {issuers_.get_error(), certificate_error_}) {
+      if (!error.empty()) {
+        return {.reload = error};
+      }
+    }
+    return {.reload = robots_.get_error()};
+  }
+
+  const ConsoleConfig& config_;
+  daemon::IssuerReloader issuers_;
+  daemon::PeerReloader robots_;
+  std::string certificate_error_;
+  std::mutex mutex_;  ///< Guards `rules_`.
+  std::shared_ptr<const AccessRules> rules_;
+  PageSlots slots_;
+  std::unique_ptr<WebServer> server_;
+  daemon::Supervisor supervisor_;
+  std::vector<ConsoleService*> services_;  ///< Owned by the supervisor's workers.
+};
+
+}  // namespace
+
+Result<void> run_console(const ConsoleConfig& config) {
+  const auto lock = log::lock_state_directory(config.station.endpoint.state_directory);
+  auto supervisor = daemon::Supervisor::open(daemon::DaemonRole::console, config.worker_count);
+  return check_all(lock, supervisor).and_then([&] {
+    // A log applies the retention itself, but only while a page uses its slot.
+    const std::jthread retention_thread = io::start_background_thread([&config] {
+      daemon::delete_expired_segments(config.station.endpoint, kSlotDirectoryPrefix);
+    });
+    return ConsoleDaemon{config, std::move(*supervisor)}.run_workers();
+  });
+}
+
+}  // namespace mpdgram::console

@@ -1,0 +1,394 @@
+#include "console/server/web_server.h"
+
+#include <netinet/tcp.h>
+
+#include <deque>
+#include <mutex>
+#include <set>
+#include <utility>  // Boost 1.74 omits it.
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/strand.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/websocket.hpp>
+#include <boost/beast/websocket/ssl.hpp>
+
+#include "base/error.h"
+#include "base/rate_limiter.h"
+#include "runtime/io/background_thread.h"
+#include "runtime/io/clock.h"
+#include "runtime/io/file_descriptor.h"
+#include "runtime/io/native_address.h"
+
+// NOLINTBEGIN(misc-no-recursion): each handler starts the next asynchronous operation.
+namespace mpdgram::console {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using beast::error_code;
+using Socket = asio::ip::tcp::socket;
+using TlsSocket = asio::ssl::stream<Socket>;
+using TlsContext = std::shared_ptr<asio::ssl::context>;
+
+constexpr int kMaxUnsentBytes = 16 * 1024;
+constexpr std::chrono::seconds kCloseTimeout{1};
+/// Bounds the processor time of handshakes, and the retries while no descriptor is left.
+constexpr std::chrono::milliseconds kAcceptInterval{1};
+/// A browser sends no pings.
+constexpr RateLimit kControlFrameLimit{.events_per_second = 10, .burst_size = 100};
+
+Result<TlsContext> load_tls_context(const TlsFiles& files) {
+  if (files.certificate_path.empty()) {
+    return nullptr;
+  }
+  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  // OpenSSL would ask the terminal for the passphrase of an encrypted key.
+  context->set_password_callback([](auto... /*arguments*/) { return std::string{}; });
+  error_code error;
+  if (context->use_certificate_chain_file(files.certificate_path, error); error) {
+    return make_error("{}: expected a certificate chain in PEM: {}",
+                      files.certificate_path.string(), error.message());
+  }
+  if (context->use_private_key_file(files.key_path, asio::ssl::context::pem, error);
+      error || SSL_CTX_check_private_key(context->native_handle()) != 1) {
+    return make_error("{}: expected the unencrypted private key of {} in PEM{}",
+                      files.key_path.string(), files.certificate_path.string(),
+                      error ? ": " + error.message() : "");
+  }
+  return context;
+}
+
+/// Counts the connections of strangers. Thread-safe.
+class StrangerTable {
+ public:
+  /// Counts until it is destroyed.
+  using Entry = std::shared_ptr<void>;
+
+  /// Returns null at a limit.
+  [[nodiscard]] Entry add_entry(SocketAddress address) {
+    address.port = 0;
+    const std::scoped_lock lock{mutex_};
+    if (addresses_.size() >= WebServer::kMaxStrangerCount ||
+        addresses_.count(address) >= WebServer::kMaxStrangerCountPerAddress) {
+      return nullptr;
+    }
+    return {this, [position = addresses_.insert(address)](StrangerTable* table) {
+              const std::scoped_lock erase_lock{table->mutex_};
+              table->addresses_.erase(position);
+            }};
+  }
+
+ private:
+  std::mutex mutex_;
+  std::multiset<SocketAddress> addresses_;
+};
+
+struct ServerContext {
+  ServerConfig config;
+  WebServer::HandlerFactory make_handler;
+  StrangerTable strangers;
+};
+
+/// One connection, which has either one HTTP request or a WebSocket. It runs on its socket's
+/// strand.
+template <typename Stream>
+class Connection final : public WebSocket, public std::enable_shared_from_this<Connection<Stream>> {
+ public:
+  Connection(const ServerContext& server, const SocketAddress& remote_address,
+             StrangerTable::Entry stranger_entry, auto&&... stream_arguments)
+      : server_(server),
+        remote_address_(remote_address),
+        stranger_entry_(std::move(stranger_entry)),
+        stream_(std::forward<decltype(stream_arguments)>(stream_arguments)...),
+        executor_(stream_.get_executor()),
+        timer_(executor_) {}
+
+  void start() {
+    post_task([this] {
+      set_timeout(WebServer::kStrangerTimeout);
+      if constexpr (std::is_same_v<Stream, TlsSocket>) {
+        stream_.next_layer().async_handshake(TlsSocket::server,
+                                             continue_with(&Connection::read_request));
+      } else {
+        read_request();
+      }
+    });
+  }
+
+  void write_message(std::vector<std::byte> message) override {
+    post_task(
+        [this, content = std::move(message)]() mutable { queue_message(std::move(content)); });
+  }
+
+  void mark_authorized(std::size_t max_message_size) override {
+    // Inside a handler this runs at once, and so before the next read.
+    asio::dispatch(executor_, [this, self = this->shared_from_this(), max_message_size] {
+      if (!is_closing_) {
+        timer_.expires_at(asio::steady_timer::time_point::max());
+        stranger_entry_.reset();
+        stream_.read_message_max(max_message_size);
+      }
+    });
+  }
+
+  void close(std::vector<std::byte> last_message) override {
+    post_task([this, content = std::move(last_message)]() mutable {
+      queue_message(std::move(content));
+      if (!std::exchange(is_closing_, true)) {
+        set_timeout(kCloseTimeout);
+      }
+    });
+  }
+
+ private:
+  void post_task(auto task) {
+    asio::post(executor_,
+               [self = this->shared_from_this(), run = std::move(task)]() mutable { run(); });
+  }
+
+  /// Returns a completion handler that calls `next_step`, or ends the connection after an error.
+  [[nodiscard]] auto continue_with(void (Connection::*next_step)()) {
+    return
+        [self = this->shared_from_this(), next_step](error_code error, std::size_t /*size*/ = 0) {
+          if (error) {
+            self->end_connection(error.message());
+          } else if (!self->has_ended_) {
+            ((*self).*next_step)();
+          }
+        };
+  }
+
+  void set_timeout(std::chrono::seconds timeout) {
+    timer_.expires_after(timeout);
+    timer_.async_wait([self = this->shared_from_this()](error_code /*error*/) {
+      // The expiry may have been replaced after this handler was queued.
+      if (self->timer_.expiry() <= asio::steady_timer::clock_type::now()) {
+        self->end_connection("timeout");
+      }
+    });
+  }
+
+  void read_request() {
+    http::async_read(stream_.next_layer(), buffer_, parser_,
+                     continue_with(&Connection::answer_request));
+  }
+
+  void answer_request() {
+    const auto& request = parser_.get();
+    const auto to_view = [](auto text) { return std::string_view{text.data(), text.size()}; };
+    const auto [status, body, content_type] = route_request(
+        {to_view(request.method_string()), to_view(request.target()),
+         to_view(request[http::field::origin]), beast::websocket::is_upgrade(request)},
+        server_.config.site);
+    if (status == HttpStatus::switching_protocols) {
+      stream_.binary(true);
+      stream_.auto_fragment(false);
+      stream_.read_message_max(WebServer::kMaxStrangerMessageSize);
+      stream_.control_callback([this](auto... /*frame*/) { count_control_frame(); });
+      stream_.async_accept(request, continue_with(&Connection::open_handler));
+      return;
+    }
+    response_.result(static_cast<unsigned>(status));
+    response_.set(http::field::content_type, content_type);
+    for (const auto& [name, value] : kResponseHeaders) {
+      response_.set(name, value);
+    }
+    response_.keep_alive(false);
+    response_.body() = body;
+    response_.prepare_payload();
+    http::async_write(stream_.next_layer(), response_, continue_with(&Connection::finish));
+  }
+
+  void count_control_frame() {
+    if (!control_frames_.take_token(io::read_host_time(), kControlFrameLimit)) {
+      end_connection("too many WebSocket control frames");
+    }
+  }
+
+  void open_handler() {
+    handler_ = server_.make_handler(this->shared_from_this(), remote_address_);
+    read_message();
+  }
+
+  void read_message() {
+    buffer_.clear();
+    stream_.async_read(buffer_, continue_with(&Connection::pass_message));
+  }
+
+  void pass_message() {
+    if (!is_closing_) {
+      handler_->handle_message(
+          {static_cast<const std::byte*>(buffer_.data().data()), buffer_.size()});
+    }
+    read_message();
+  }
+
+  void queue_message(std::vector<std::byte> message) {
+    if (!is_closing_) {
+      messages_.push_back(std::move(message));
+      if (messages_.size() == 1) {
+        write_front_message();
+      }
+    }
+  }
+
+  void write_front_message() {
+    stream_.async_write(asio::buffer(messages_.front()), continue_with(&Connection::finish_write));
+  }
+
+  void finish_write() {
+    messages_.pop_front();
+    if (!messages_.empty()) {
+      write_front_message();
+    } else if (is_closing_) {
+      stream_.async_close(beast::websocket::close_code::normal, continue_with(&Connection::finish));
+      return;
+    }
+    handler_->handle_written();
+  }
+
+  void finish() { end_connection("closed by the console"); }
+
+  void end_connection(const std::string& cause) {
+    has_ended_ = is_closing_ = true;
+    timer_.cancel();
+    error_code error;
+    (void)beast::get_lowest_layer(stream_).close(error);
+    stranger_entry_.reset();
+    if (const auto handler = std::move(handler_)) {
+      handler->handle_close(cause);
+    }
+  }
+
+  const ServerContext& server_;
+  SocketAddress remote_address_;
+  StrangerTable::Entry stranger_entry_;
+  beast::websocket::stream<Stream, /*deflateSupported=*/false> stream_;
+  const Socket::executor_type executor_;
+  asio::steady_timer timer_;
+  beast::flat_buffer buffer_;
+  http::request_parser<http::empty_body> parser_;  ///< It accepts 8 KiB.
+  http::response<http::string_body> response_;
+  std::unique_ptr<SocketHandler> handler_;
+  std::deque<std::vector<std::byte>> messages_;  ///< The first is being written.
+  RateLimiter control_frames_;
+  bool is_closing_ = false;
+  bool has_ended_ = false;
+};
+
+class BeastServer final : public WebServer {
+ public:
+  BeastServer(const ServerConfig& config, HandlerFactory make_handler)
+      : server_{config, std::move(make_handler)} {}
+  BeastServer(const BeastServer&) = delete;
+  BeastServer& operator=(const BeastServer&) = delete;
+  ~BeastServer() override { stop_threads(); }
+
+  [[nodiscard]] Result<void> listen() {
+    const io::NativeAddress address = io::to_native_address(server_.config.listen_address);
+    asio::ip::tcp::endpoint endpoint;
+    std::memcpy(endpoint.data(), &address, address.get_size());
+    try {
+      acceptor_ = asio::ip::tcp::acceptor{context_, endpoint};
+    } catch (const boost::system::system_error& error) {
+      return io::make_system_error("cannot listen on " + to_string(server_.config.listen_address),
+                                   error.code().value());
+    }
+    // An accepted socket inherits these. With 1% loss, CUBIC cannot carry a few cameras.
+    const auto set_option = [&](int option, const auto& value) {
+      return setsockopt(acceptor_.native_handle(), IPPROTO_TCP, option, &value, sizeof(value)) == 0;
+    };
+    has_bbr_ = set_option(TCP_CONGESTION, "bbr");
+    if (!set_option(TCP_NODELAY, 1) || !set_option(TCP_NOTSENT_LOWAT, kMaxUnsentBytes)) {
+      return io::make_system_error("cannot set the options of the TCP socket");
+    }
+    return {};
+  }
+
+  void start_threads(std::size_t thread_count) {
+    accept_connection();
+    while (threads_.size() < thread_count) {
+      threads_.push_back(io::start_background_thread([this] { context_.run(); }));
+    }
+  }
+
+  void stop_threads() override {
+    context_.stop();
+    threads_.clear();
+  }
+
+  [[nodiscard]] Result<void> reload_certificate() override {
+    return load_tls_context(server_.config.tls).map([this](TlsContext context) {
+      const std::scoped_lock lock{mutex_};
+      tls_context_ = std::move(context);
+    });
+  }
+
+  [[nodiscard]] bool has_bbr() const override { return has_bbr_; }
+
+ private:
+  void accept_connection() {
+    acceptor_.async_accept(
+        Socket::executor_type{asio::make_strand(context_)}, remote_endpoint_,
+        [this](error_code error, Socket socket) {
+          if (!error) {
+            start_connection(std::move(socket));
+          }
+          accept_timer_.expires_after(kAcceptInterval);
+          accept_timer_.async_wait([this](error_code /*error*/) { accept_connection(); });
+        });
+  }
+
+  void start_connection(Socket socket) {
+    const SocketAddress address = io::read_socket_address(*remote_endpoint_.data());
+    StrangerTable::Entry entry = server_.strangers.add_entry(address);
+    if (!entry) {
+      return;
+    }
+    const std::scoped_lock lock{mutex_};
+    if (tls_context_) {
+      // The stream holds a reference count of OpenSSL's context, so a reload does not affect it.
+      std::make_shared<Connection<TlsSocket>>(server_, address, std::move(entry), std::move(socket),
+                                              *tls_context_)
+          ->start();
+    } else {
+      std::make_shared<Connection<Socket>>(server_, address, std::move(entry), std::move(socket))
+          ->start();
+    }
+  }
+
+  ServerContext server_;
+  std::mutex mutex_;  ///< Guards `tls_context_`.
+  TlsContext tls_context_;
+  asio::io_context context_;
+  asio::ip::tcp::acceptor acceptor_{context_};
+  asio::ip::tcp::endpoint remote_endpoint_;
+  asio::steady_timer accept_timer_{context_};
+  bool has_bbr_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+Result<void> check_tls_files(const TlsFiles& files) { return check_all(load_tls_context(files)); }
+
+Result<std::unique_ptr<WebServer>> start_web_server(const ServerConfig& config,
+                                                    std::size_t thread_count,
+                                                    WebServer::HandlerFactory make_handler) {
+  auto server = std::make_unique<BeastServer>(config, std::move(make_handler));
+  return server->reload_certificate()
+      .and_then([&] { return server->listen(); })
+      .map([&]() -> std::unique_ptr<WebServer> {
+        server->start_threads(thread_count);
+        return std::move(server);
+      });
+}
+
+}  // namespace mpdgram::console
+// NOLINTEND(misc-no-recursion)

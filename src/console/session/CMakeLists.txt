@@ -1,0 +1,2 @@
+mpdgram_add_module(console_session
+  DEPENDS mpdgram_daemon_ports mpdgram_grant mpdgram_video nlohmann_json::nlohmann_json)
