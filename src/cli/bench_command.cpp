@@ -42,7 +42,7 @@ CLI::App& add_benchmark(CLI::App& parent, const std::string& name, const std::st
   add_named_option(command, "--profile", config->profile, parse_profile,
                    "resilient (default), low-latency or economy");
   command.add_option("--rate", config->datagrams_per_second, "Datagrams per second and robot")
-      ->check(CLI::Range(10.0, 1e6));
+      ->check(CLI::Range(1.0, 1e6));
   command
       .add_option_function<std::vector<unsigned>>(
           "--delay-ms",
