@@ -2,6 +2,8 @@
 
 // The values that cross the boundary between the sans-I/O core and a socket runtime or simulator.
 
+#include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -33,7 +35,19 @@ struct Route {
   /// On a gateway, the address that the robot sends to. Unspecified: the socket's own address.
   SocketAddress local;
   SocketAddress remote;
-  friend bool operator==(const Route&, const Route&) = default;
+
+  /// The default would call memcmp twice for each packet.
+  friend bool operator==(const Route& left, const Route& right) {
+    const auto is_different = [](const SocketAddress& first, const SocketAddress& second) {
+      using Words = std::array<std::uint64_t, 2>;
+      const auto [first_high, first_low] = std::bit_cast<Words>(first.ip);
+      const auto [second_high, second_low] = std::bit_cast<Words>(second.ip);
+      return first_high != second_high || first_low != second_low || first.port != second.port ||
+             first.family != second.family;
+    };
+    return left.path == right.path && !is_different(left.local, right.local) &&
+           !is_different(left.remote, right.remote);
+  }
 };
 
 struct ReceivedPacket {

@@ -18,7 +18,8 @@ class PayloadPool {
    public:
     [[nodiscard]] Payload get_payload() const { return bytes_; }
     [[nodiscard]] std::span<std::byte> get_bytes() { return bytes_; }
-    void prefetch_storage() const { prefetch_members(storage_.front(), storage_.back()); }
+    /// Only for a buffer of kMaxPayloadSize.
+    void prefetch_storage() const { prefetch_bytes(storage_.data(), kMaxPayloadSize); }
 
    private:
     friend PayloadPool;
@@ -28,7 +29,7 @@ class PayloadPool {
   };
 
   struct Recycler {
-    void operator()(Buffer* released) const {
+    [[gnu::noinline]] void operator()(Buffer* released) const {
       std::unique_ptr<Buffer> buffer{released};
       if (auto* const list = buffer->free_list_; list != nullptr && list->size() < kMaxFreeCount) {
         list->push_back(std::move(buffer));
@@ -41,15 +42,11 @@ class PayloadPool {
   [[nodiscard]] Handle allocate_buffer(std::size_t size) {
     const bool is_small = size <= kMaxSmallSize;
     auto* const list = size > kMaxPayloadSize ? nullptr : &free_lists_[is_small ? 0 : 1];
-    Handle handle;
     if (list == nullptr || list->empty()) [[unlikely]] {
-      handle.reset(std::make_unique<Buffer>().release());
-      handle->storage_.resize(is_small ? kMaxSmallSize : std::max(size, kMaxPayloadSize));
-      handle->free_list_ = list;
-    } else {
-      handle.reset(list->back().release());
-      list->pop_back();
+      return make_buffer(size, list);
     }
+    Handle handle{list->back().release()};
+    list->pop_back();
     handle->bytes_ = std::span{handle->storage_}.first(size);
     return handle;
   }
@@ -69,6 +66,16 @@ class PayloadPool {
  private:
   static constexpr std::size_t kMaxSmallSize = 256;
   static constexpr std::size_t kMaxFreeCount = 8192;
+
+  [[gnu::noinline]] static Handle make_buffer(std::size_t size,
+                                              std::vector<std::unique_ptr<Buffer>>* free_list) {
+    Handle handle{std::make_unique<Buffer>().release()};
+    handle->storage_.resize(size <= kMaxSmallSize ? kMaxSmallSize
+                                                  : std::max(size, kMaxPayloadSize));
+    handle->free_list_ = free_list;
+    handle->bytes_ = std::span{handle->storage_}.first(size);
+    return handle;
+  }
 
   /// The buffers of kMaxSmallSize, and those of kMaxPayloadSize.
   std::array<std::vector<std::unique_ptr<Buffer>>, 2> free_lists_;

@@ -10,27 +10,31 @@ inline constexpr std::size_t kCacheLineSize = 64;
 /// Starts to load a part of one object into the cache, so that the misses overlap.
 /// With hundreds of connections, the state of each is evicted between two of its packets
 /// (journal/gateway-cpu.md).
-inline void prefetch_range(const void* begin, const void* end) {
-  assert(begin < end);
+[[gnu::always_inline]] inline void prefetch_bytes(const void* begin, std::size_t size) {
   const auto* const bytes = static_cast<const char*>(begin);
-  const auto size = static_cast<std::size_t>(static_cast<const char*>(end) - bytes);
-#pragma GCC unroll 4
+#pragma GCC unroll 128  // `size` is a constant, so a line costs one instruction.
   for (std::size_t offset = 0; offset < size; offset += kCacheLineSize) {
     __builtin_prefetch(bytes + offset);
     asm volatile("");  // GCC removes a loop whose only effect is a prefetch.
   }
-  __builtin_prefetch(bytes + size - 1);  // An unaligned range can extend into one more line.
+  if (size > sizeof(void*)) {
+    __builtin_prefetch(bytes + size - 1);  // An unaligned range can extend into one more line.
+  }
 }
 
-/// `first` must be declared before `last`, in one object.
-template <typename First, typename Last>
-void prefetch_members(const First& first, const Last& last) {
-  prefetch_range(&first, &last + 1);
+/// Prefetches the members of `object` from `First` to `Last`. With references instead of pointers
+/// to members, GCC finds their distance too late to unroll the loop.
+template <auto First, auto Last, typename Object>
+[[gnu::always_inline]] inline void prefetch_members(const Object& object) {
+  const auto* const begin = reinterpret_cast<const char*>(&(object.*First));
+  const auto* const last = reinterpret_cast<const char*>(&(object.*Last));
+  assert(begin <= last);
+  prefetch_bytes(begin, static_cast<std::size_t>(last - begin) + sizeof(object.*Last));
 }
 
 template <typename Object>
-void prefetch_object(const Object& object) {
-  prefetch_members(object, object);
+[[gnu::always_inline]] inline void prefetch_object(const Object& object) {
+  prefetch_bytes(&object, sizeof(object));
 }
 
 /// Prefetches the values of `keys` in `map`. The lookups are independent, so their misses overlap.

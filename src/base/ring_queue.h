@@ -34,7 +34,7 @@ class RingQueue {
   }
 
   void push_back(Element element) {
-    if (size_ == capacity_) {
+    if (size_ == capacity_) [[unlikely]] {
       double_capacity();
     }
     (*this)[size_++] = std::move(element);
@@ -56,7 +56,7 @@ class RingQueue {
   }
 
  private:
-  void double_capacity() {
+  [[gnu::noinline]] void double_capacity() {
     std::vector<Element> elements(std::max<std::size_t>(4, 2 * capacity_));
     for (std::size_t index = 0; index < size_; ++index) {
       elements[index] = std::move((*this)[index]);

@@ -62,7 +62,7 @@ Connection::Connection(TimePoint now, const ConnectionConfig& config,
   }
 }
 
-void Connection::run_control_plane(TimePoint now) {
+[[gnu::noinline]] void Connection::run_control_plane(TimePoint now) {
   if (state_.reset_reason) {
     path_manager_.reset();
   }
@@ -92,7 +92,8 @@ void Connection::run_control_plane(TimePoint now) {
                       : kMaintenanceInterval);
 }
 
-std::optional<Transmit> Connection::poll_control_plane(TimePoint now, std::span<std::byte> buffer) {
+[[gnu::noinline]] std::optional<Transmit> Connection::poll_control_plane(
+    TimePoint now, std::span<std::byte> buffer) {
   if (now >= control_deadline_) {
     run_control_plane(now);
   }
@@ -265,16 +266,16 @@ void Connection::close(TimePoint now, ResetReason reason) {
   run_control_plane(now);
 }
 
-void Connection::abort(TimePoint now, ResetReason reason) {
+[[gnu::noinline]] void Connection::abort(TimePoint now, ResetReason reason) {
   abort_connection(now, state_, reason);
   run_control_plane(now);
 }
 
-RttRange Connection::get_rtt_range() const {
+[[gnu::flatten]] RttRange Connection::get_rtt_range() const {
   RttRange range{.min = Duration::max()};
-  for (const Path* path : state_.paths.list_paths()) {
-    if (path->is_in_service) {
-      const Duration rtt = state_.paths.get_rtt(*path);
+  for (const auto& path : state_.transfer.get_paths()) {
+    if (state_.paths.is_in_service(path->slot)) {
+      const Duration rtt = path->get_liveness().get_smoothed_rtt();
       range = {std::min(range.min, rtt), std::max(range.max, rtt)};
     }
   }
@@ -300,12 +301,6 @@ PathTimes Connection::list_receive_times() const {
     }
   }
   return times;
-}
-
-TimePoint Connection::get_last_answer_time() const {
-  return state_.is_robot()
-             ? std::max(last_control_reply_time_, state_.transfer.get_acknowledgement_time())
-             : last_receive_time_;
 }
 
 std::size_t Connection::count_responsive_paths(TimePoint now) const {

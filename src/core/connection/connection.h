@@ -48,7 +48,22 @@ class Connection {
   void handle_packet_too_big(TimePoint now, const PacketTooBig& report,
                              const wire::PacketHeader& header);
   void handle_timeout(TimePoint now);
-  [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    if (state_.reset_reason) [[unlikely]] {
+      return is_closed() ? kNever : control_deadline_;
+    }
+    return std::min(std::min(control_deadline_, get_liveness_deadline()),
+                    state_.transfer.get_next_timeout());
+  }
+  /// Returns false after an input that the control plane has handled, until its output is polled.
+  [[nodiscard]] bool is_control_plane_idle(TimePoint now) const {
+    return !has_control_output_ && now < control_deadline_ && !state_.reset_reason;
+  }
+  /// Returns false only if poll_transmit would have no effect.
+  [[nodiscard]] bool may_transmit(TimePoint now) const {
+    return !is_control_plane_idle(now) || now >= get_liveness_deadline() ||
+           state_.transfer.may_transmit(now);
+  }
   /// Writes the next packet to `buffer`, which has at least kMaxPacketSize bytes.
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
 
@@ -56,7 +71,13 @@ class Connection {
   /// that resumes from a pause neither sends nor delivers on a connection that has ended.
   [[nodiscard]] std::optional<RefusalReason> send_batch(TimePoint now, SendId first_send_id,
                                                         Batch batch, const SendOptions& options);
-  [[nodiscard]] std::optional<Datagram> receive(TimePoint now);
+  [[nodiscard]] std::optional<Datagram> receive(TimePoint now) {
+    // After the peer's abort, the session decides whether the buffered datagrams are delivered.
+    if (!check_reachability(now) && !state_.is_aborted_by_peer) {
+      return std::nullopt;
+    }
+    return state_.transfer.receive(now);
+  }
   [[nodiscard]] const wire::Capabilities& get_peer_capabilities() const {
     return state_.config.peer_capabilities;
   }
@@ -153,7 +174,11 @@ class Connection {
   [[nodiscard]] PathTimes list_receive_times() const;
   /// Returns when the peer last answered, in the sense of Transfer::get_unanswered_since. That
   /// includes its replies to the packets of path management.
-  [[nodiscard]] TimePoint get_last_answer_time() const;
+  [[nodiscard]] TimePoint get_last_answer_time() const {
+    return state_.is_robot()
+               ? std::max(last_control_reply_time_, state_.transfer.get_acknowledgement_time())
+               : last_receive_time_;
+  }
   /// Robot only: returns the gateway's address on `path_id`, if the subflow works in both
   /// directions.
   [[nodiscard]] std::optional<SocketAddress> find_responsive_address(TimePoint now,
@@ -179,22 +204,38 @@ class Connection {
   /// `has_shared_bottleneck`.
   void fill_health(TimePoint now, ConnectionStatistics& statistics) const;
 
-  /// Prefetches the members that a packet with `header` needs.
-  void prefetch_own_state(const wire::PacketHeader& header) const;
+  /// Prefetches the members that a Data packet needs, or those for feedback in either direction.
+  void prefetch_own_state(bool is_for_data) const {
+    prefetch_members<&Connection::last_receive_time_, &Connection::max_offered_size_>(*this);
+    state_.paths.prefetch_state();
+    state_.transfer.prefetch_own_state(is_for_data);
+  }
   /// Prefetches what those members point to, and so should follow once they have been loaded.
-  void prefetch_linked_state(const wire::PacketHeader& header) const;
+  /// Gateway only.
+  void prefetch_linked_state(const wire::PacketAddress& packet) const;
   /// Prefetches the heap objects of the sending direction.
   void prefetch_send_state() const;
 
  private:
-  [[nodiscard]] TimePoint get_liveness_deadline() const;
+  [[nodiscard]] TimePoint get_liveness_deadline() const {
+    return std::min(last_receive_time_ + kConnectionTimeout,
+                    last_transfer_receive_time_ + kTransferTimeout);
+  }
   /// Applies the two timeouts. Returns false if the connection has ended.
-  bool check_reachability(TimePoint now);
+  bool check_reachability(TimePoint now) {
+    if (now >= get_liveness_deadline() && !state_.reset_reason) [[unlikely]] {
+      abort(now, ResetReason::timeout);
+    }
+    return !state_.reset_reason;
+  }
   std::optional<DropReason> authenticate_packet(TimePoint now, const ReceivedPacket& received,
                                                 const wire::PacketView& view);
   std::optional<DropReason> process_packet(TimePoint now, Path& path,
                                            const ReceivedPacket& received,
                                            const InboundPacket& packet);
+  /// Handles what a packet has for path management. Returns false if the packet is invalid.
+  bool process_control_options(TimePoint now, Path& path, const InboundPacket& packet,
+                               std::optional<std::uint64_t> multipath_sequence);
   std::optional<Transmit> poll_control_plane(TimePoint now, std::span<std::byte> buffer);
   std::optional<Transmit> poll_transfer(TimePoint now, std::span<std::byte> buffer);
   void set_setting(TimePoint now, wire::SettingKind kind, std::uint8_t value);

@@ -11,48 +11,31 @@ namespace mpdgram::connection {
 
 using wire::PacketType;
 
-void Connection::prefetch_own_state(const wire::PacketHeader& header) const {
-  prefetch_members(last_receive_time_, state_.config.transfer);
-  state_.transfer.prefetch_own_state(header.type == PacketType::data);
-  prefetch_object(state_.paths);
-  prefetch_members(state_.move_intent, state_.peer_downlink_phase);
-}
-
-void Connection::prefetch_linked_state(const wire::PacketHeader& header) const {
-  const PathSlot slot = header.source_port % kMaxSubflows;
+[[gnu::flatten]] void Connection::prefetch_linked_state(const wire::PacketAddress& packet) const {
+  const PathSlot slot = packet.source_port % kMaxSubflows;
   if (const Path* path = state_.paths.get_path(slot)) {
-    prefetch_members(path->receive_key, path->routes);
     path->machine.prefetch_state();
-    prefetch_members(path->last_receive_time, path->is_in_service);
+    prefetch_members<&Path::receive_key, &Path::is_in_service>(*path);
   }
-  state_.transfer.prefetch_linked_state(header.type == PacketType::data ? std::optional{slot}
-                                                                        : std::nullopt);
+  if (packet.type == PacketType::data) {
+    state_.transfer.prefetch_receive_state(slot);
+  } else {
+    state_.transfer.prefetch_paths();
+  }
 }
 
 void Connection::prefetch_send_state() const {
   for (const Path* path : state_.paths.list_paths()) {
     // The keys are large, and only one of them is needed.
-    prefetch_members(path->identity, path->routes);
     path->machine.prefetch_state();
-    prefetch_object(path->is_in_service);
+    prefetch_members<&Path::routes, &Path::is_in_service>(*path);
   }
   state_.transfer.prefetch_send_state();
 }
 
-TimePoint Connection::get_liveness_deadline() const {
-  return std::min(last_receive_time_ + kConnectionTimeout,
-                  last_transfer_receive_time_ + kTransferTimeout);
-}
-
-bool Connection::check_reachability(TimePoint now) {
-  if (now >= get_liveness_deadline() && !state_.reset_reason) [[unlikely]] {
-    abort(now, ResetReason::timeout);
-  }
-  return !state_.reset_reason;
-}
-
-std::optional<DropReason> Connection::handle_packet(TimePoint now, const ReceivedPacket& packet,
-                                                    const wire::PacketView& view) {
+[[gnu::flatten]] std::optional<DropReason> Connection::handle_packet(TimePoint now,
+                                                                     const ReceivedPacket& packet,
+                                                                     const wire::PacketView& view) {
   check_reachability(now);
   const auto drop_reason = authenticate_packet(now, packet, view);
   if (drop_reason) {
@@ -133,19 +116,7 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
       scanned.has_transfer_options && (has_datagram || type == PacketType::ack);
   if (!is_for_transfer || scanned.has_control_options || !path.is_in_service || !is_established())
       [[unlikely]] {
-    // An address challenge answers a packet from a new address, where no acknowledgement goes yet.
-    const bool is_challenge =
-        type == PacketType::sync &&
-        decode_control_options(packet.view, path.identity.number).challenge_token;
-    const bool is_valid =
-        handle_control_packet(now, state_, path, packet, scanned.multipath_sequence);
-    if (type == PacketType::response || type == PacketType::sync_ack || is_challenge) {
-      last_control_reply_time_ = now;
-    }
-    // Path management may destroy `path`, so it runs when the outputs are polled.
-    control_deadline_ = now;
-    report_path_table();
-    if (!is_valid) {
+    if (!process_control_options(now, path, packet, scanned.multipath_sequence)) {
       return DropReason::malformed;
     }
   }
@@ -154,21 +125,39 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
   }
   if (is_for_transfer && path.is_in_service) {
     last_transfer_receive_time_ = std::max(last_transfer_receive_time_, received.arrival_time);
-    path::IncomingPacket incoming{path.identity.get_slot(), received.arrival_time, number};
-    if (wire::has_acknowledgement(type)) {
-      incoming.acknowledgement_number = acknowledgement_number;
-    }
-    if (has_datagram) {
-      incoming.datagram_sequence = scanned.multipath_sequence;
-    }
-    incoming.payload = received.bytes.first(received.bytes.size() - crypto::kTagSize)
-                           .subspan(packet.view.header_size);
+    const path::IncomingPacket incoming{
+        path.identity.get_slot(),
+        received.arrival_time,
+        number,
+        wire::has_acknowledgement(type) ? std::optional{acknowledgement_number} : std::nullopt,
+        has_datagram ? scanned.multipath_sequence : std::nullopt,
+        received.bytes.first(received.bytes.size() - crypto::kTagSize)
+            .subspan(packet.view.header_size)};
     state_.transfer.handle_packet(now, incoming, transfer_options);
   }
   return std::nullopt;
 }
 
-std::optional<Transmit> Connection::poll_transmit(TimePoint now, std::span<std::byte> buffer) {
+[[gnu::noinline]] bool Connection::process_control_options(
+    TimePoint now, Path& path, const InboundPacket& packet,
+    std::optional<std::uint64_t> multipath_sequence) {
+  const PacketType type = packet.numbers.type;
+  // An address challenge answers a packet from a new address, where no acknowledgement goes yet.
+  const bool is_challenge =
+      type == PacketType::sync &&
+      decode_control_options(packet.view, path.identity.number).challenge_token;
+  const bool is_valid = handle_control_packet(now, state_, path, packet, multipath_sequence);
+  if (type == PacketType::response || type == PacketType::sync_ack || is_challenge) {
+    last_control_reply_time_ = now;
+  }
+  // Path management may destroy `path`, so it runs when the outputs are polled.
+  control_deadline_ = now;
+  report_path_table();
+  return is_valid;
+}
+
+[[gnu::flatten]] std::optional<Transmit> Connection::poll_transmit(TimePoint now,
+                                                                   std::span<std::byte> buffer) {
   check_reachability(now);
   if (has_control_output_ || now >= control_deadline_) [[unlikely]] {
     if (auto transmit = poll_control_plane(now, buffer)) {
@@ -209,13 +198,6 @@ void Connection::handle_timeout(TimePoint now) {
   }
 }
 
-TimePoint Connection::get_next_timeout() const {
-  if (state_.reset_reason) [[unlikely]] {
-    return is_closed() ? kNever : control_deadline_;
-  }
-  return std::min({control_deadline_, get_liveness_deadline(), state_.transfer.get_next_timeout()});
-}
-
 std::optional<RefusalReason> Connection::send_batch(TimePoint now, SendId first_send_id,
                                                     Batch batch, const SendOptions& options) {
   if (!check_reachability(now)) {
@@ -229,14 +211,6 @@ std::optional<RefusalReason> Connection::send_batch(TimePoint now, SendId first_
     path_manager_->count_blocked_datagrams(batch.size());
   }
   return refusal;
-}
-
-std::optional<Datagram> Connection::receive(TimePoint now) {
-  // After the peer's abort, the session decides whether the buffered datagrams are delivered.
-  if (!check_reachability(now) && !state_.is_aborted_by_peer) {
-    return std::nullopt;
-  }
-  return state_.transfer.receive(now);
 }
 
 }  // namespace mpdgram::connection

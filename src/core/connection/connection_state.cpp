@@ -14,11 +14,11 @@ constexpr Duration kMtuProbeJitter = std::chrono::milliseconds{200};
 ConnectionState::ConnectionState(TimePoint now, const ConnectionConfig& connection_config,
                                  const crypto::ConnectionSecret& connection_secret,
                                  path::EndpointContext& context, RandomSource& random_source)
-    : config(connection_config),
+    : paths(transfer, connection_config.usage_meter),
+      transfer(now, connection_config.transfer, context),
+      config(connection_config),
       secret(connection_secret),
       random(random_source),
-      transfer(now, connection_config.transfer, context),
-      paths(transfer, config.usage_meter.get()),
       authenticator(secret, is_robot()),
       outbox(random.draw_integer()),
       settings(is_robot(), config.transfer.policy) {}

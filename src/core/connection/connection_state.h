@@ -22,7 +22,7 @@ struct ConnectionState {
   ConnectionState(const ConnectionState&) = delete;
   ConnectionState& operator=(const ConnectionState&) = delete;
 
-  [[nodiscard]] bool is_robot() const { return config.transfer.is_robot; }
+  [[nodiscard]] bool is_robot() const { return transfer.is_robot(); }
   [[nodiscard]] std::uint32_t draw_nonce() {
     return static_cast<std::uint32_t>(random.draw_integer());
   }
@@ -37,13 +37,13 @@ struct ConnectionState {
 
   /// Set once the connection has ended. From then on the Transfer is not used.
   std::optional<ResetReason> reset_reason;
+  PathSet paths;
+  Transfer transfer;
   /// When the subflows that are still closing are discarded.
   TimePoint close_deadline = kNever;
   ConnectionConfig config;
   crypto::ConnectionSecret secret;
   RandomSource& random;
-  Transfer transfer;
-  PathSet paths;
   HmacAuthenticator authenticator;
   ControlOutbox outbox;
   ControlInbox inbox;

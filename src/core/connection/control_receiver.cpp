@@ -119,8 +119,8 @@ void advance_subflow(TimePoint now, ConnectionState& state, Path& path, const In
 
 }  // namespace
 
-void handle_route_change(TimePoint now, ConnectionState& state, Path& path,
-                         const InboundPacket& packet) {
+[[gnu::noinline]] void handle_route_change(TimePoint now, ConnectionState& state, Path& path,
+                                           const InboundPacket& packet) {
   const PacketNumber number = packet.numbers.number;
   if (packet.numbers.type == PacketType::request &&
       (path.machine.get_state() != subflow::State::respond ||

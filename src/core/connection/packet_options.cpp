@@ -93,10 +93,8 @@ bool concerns_control_plane(const wire::Option& option) {
          wire::is_feature_option(option.type);
 }
 
-}  // namespace
-
-ScannedOptions scan_options(std::span<const std::byte> options,
-                            wire::TransferOptions& transfer_options) {
+[[gnu::noinline, gnu::flatten]] ScannedOptions scan_each_option(
+    std::span<const std::byte> options, wire::TransferOptions& transfer_options) {
   ScannedOptions result;
   wire::OptionReader reader{options};
   while (const auto option = reader.read_option()) {
@@ -110,6 +108,31 @@ ScannedOptions scan_options(std::span<const std::byte> options,
     }
   }
   return result;
+}
+
+}  // namespace
+
+ScannedOptions scan_options(std::span<const std::byte> options,
+                            wire::TransferOptions& transfer_options) {
+  // Nearly every Data packet has exactly an MP_SEQ and a Datagram option, which need no loop.
+  constexpr std::size_t kSequenceSize = wire::kOptionPrefixSize + wire::kMpSeqBodySize;
+  constexpr std::size_t kDatagramSize = wire::kOptionPrefixSize + wire::kDatagramOptionBodySize;
+  const auto has_option = [&](std::size_t offset, auto type, std::size_t size) {
+    return wire::load_field<std::uint16_t>(options, offset) ==
+           (static_cast<std::size_t>(type) << 8U | size);
+  };
+  if (options.size() == kSequenceSize + kDatagramSize &&
+      has_option(0, wire::OptionType::multipath, kSequenceSize) &&
+      has_option(kSequenceSize, wire::kDatagramOptionType, kDatagramSize)) {
+    const auto sequence = wire::decode_mp_seq(
+        {.type = wire::OptionType::multipath,
+         .body = options.subspan(wire::kOptionPrefixSize, wire::kMpSeqBodySize)});
+    if (sequence && wire::decode_datagram_option(options.last(wire::kDatagramOptionBodySize),
+                                                 transfer_options)) {
+      return {.multipath_sequence = sequence, .has_transfer_options = true};
+    }
+  }
+  return scan_each_option(options, transfer_options);
 }
 
 ControlOptions decode_control_options(const wire::PacketView& packet,

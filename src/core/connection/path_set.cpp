@@ -45,7 +45,7 @@ Path& PathSet::add_path(TimePoint now, std::unique_ptr<Path> path) {
 }
 
 void PathSet::remove_path(TimePoint now, PathSlot slot) {
-  if (slots_[slot] && slots_[slot]->is_in_service) {
+  if (is_in_service(slot)) {
     transfer_.close_path(now, slot);
   }
   destroy_path(slots_[slot]);

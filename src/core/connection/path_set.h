@@ -61,8 +61,9 @@ class PathSet {
  public:
   using List = boost::container::static_vector<Path*, kMaxSubflows>;
 
-  /// `meter` may be null, and otherwise must outlive the object.
-  PathSet(Transfer& transfer, UsageMeter* meter) : transfer_(transfer), meter_(meter) {}
+  /// `meter` may be null. The constructor and the destructor do not use `transfer`.
+  PathSet(Transfer& transfer, std::shared_ptr<UsageMeter> meter)
+      : transfer_(transfer), meter_(std::move(meter)) {}
   PathSet(const PathSet&) = delete;
   PathSet& operator=(const PathSet&) = delete;
   ~PathSet();
@@ -73,11 +74,16 @@ class PathSet {
     return path != nullptr && path->identity.get_id() == subflow_id ? path : nullptr;
   }
   [[nodiscard]] Path* get_path(PathSlot slot) const { return slots_[slot].get(); }
+  [[nodiscard]] bool is_in_service(PathSlot slot) const {
+    return slots_[slot] && slots_[slot]->is_in_service;
+  }
   [[nodiscard]] List list_paths() const;
   /// Returns true if `subflow_number` exceeds that of every subflow that has used its slot.
   [[nodiscard]] bool is_unused_number(std::uint64_t subflow_number) const;
   /// Returns true once any subflow has opened.
   [[nodiscard]] bool has_opened() const { return has_opened_; }
+
+  void prefetch_state() const { prefetch_members<&PathSet::has_opened_, &PathSet::slots_>(*this); }
 
   /// Stores `path`, which replaces the subflow in its slot.
   Path& add_path(TimePoint now, std::unique_ptr<Path> path);
@@ -97,11 +103,11 @@ class PathSet {
  private:
   void destroy_path(std::unique_ptr<Path>& path);
 
-  Transfer& transfer_;
-  UsageMeter* meter_;
-  std::array<std::unique_ptr<Path>, kMaxSubflows> slots_;
-  std::array<std::uint64_t, kMaxSubflows> latest_numbers_{};
   bool has_opened_ = false;
+  std::array<std::unique_ptr<Path>, kMaxSubflows> slots_;
+  Transfer& transfer_;
+  std::shared_ptr<UsageMeter> meter_;
+  std::array<std::uint64_t, kMaxSubflows> latest_numbers_{};
 };
 
 }  // namespace mpdgram::connection

@@ -100,7 +100,7 @@ Path& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_nu
   return path;
 }
 
-void pad_join_requests(TimePoint now, Path& path, const SocketAddress& remote) {
+[[gnu::noinline]] void pad_join_requests(TimePoint now, Path& path, const SocketAddress& remote) {
   if (std::exchange(path.pads_requests, true)) {
     return;
   }
@@ -112,9 +112,9 @@ void pad_join_requests(TimePoint now, Path& path, const SocketAddress& remote) {
   path.machine.repeat_request();
 }
 
-std::optional<DropReason> accept_join(TimePoint now, ConnectionState& state,
-                                      const ReceivedPacket& received,
-                                      const wire::PacketView& view) {
+[[gnu::noinline]] std::optional<DropReason> accept_join(TimePoint now, ConnectionState& state,
+                                                        const ReceivedPacket& received,
+                                                        const wire::PacketView& view) {
   if (state.is_robot() || !state.paths.has_opened() || state.reset_reason) {
     return DropReason::unknown_connection;
   }

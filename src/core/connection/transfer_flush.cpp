@@ -7,8 +7,8 @@ namespace {
 
 /// Returns the age bound that a small packet gains on `path`, while `send_rate` bytes per second
 /// are sent.
-Duration predict_age(TimePoint now, const path::Path& path, double send_rate) {
-  const path::PathEstimate estimate = send::make_estimate(now, path, {});
+Duration predict_age(TimePoint now, const path::Path& path, const path::PathEstimate& estimate,
+                     double send_rate) {
   const estimation::PathModel& model = path.sender.get_model();
   if (model.is_measured(now) || !model.has_sample()) {
     return estimate.predicted_delay;
@@ -30,10 +30,12 @@ Duration Transfer::estimate_flush_time(TimePoint now, std::size_t additional_byt
     if (path->is_disabled() || path->get_liveness().has_failed(now)) {
       continue;
     }
+    const path::PathEstimate estimate = send::make_estimate(now, *path, {});
     // With synchronized clocks, the age bound lacks the reverse delay.
-    const Duration reverse_delay = std::max<Duration>(
-        path->get_liveness().get_min_rtt() - send::make_estimate(now, *path, {}).base_delay, {});
-    const Duration delay = predict_age(now, *path, context_.send_rate.get_rate()) + reverse_delay;
+    const Duration reverse_delay =
+        std::max<Duration>(path->get_liveness().get_min_rtt() - estimate.base_delay, {});
+    const Duration delay =
+        predict_age(now, *path, estimate, context_.send_rate.get_rate()) + reverse_delay;
     min_delay = std::min(min_delay, delay);
     if (path->sender.get_packets().get_count_in_flight() > 0) {
       delay_in_flight = std::max(delay_in_flight, delay);
@@ -46,7 +48,7 @@ Duration Transfer::estimate_transit_time(TimePoint now) const {
   Duration time = kMaxLifetime;
   for (const auto& path : paths_) {
     if (!path->is_disabled() && !path->get_liveness().has_failed(now)) {
-      time = std::min(time, predict_age(now, *path, 0));
+      time = std::min(time, predict_age(now, *path, send::make_estimate(now, *path, {}), 0));
     }
   }
   return time;

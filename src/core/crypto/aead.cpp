@@ -33,7 +33,7 @@ Aead::Implementation Aead::make_implementation(Cipher cipher, const Secret& key)
 }
 
 Aead::Aead(Cipher cipher, const Secret& key)
-    : cipher_(cipher), implementation_(make_implementation(cipher, key)) {}
+    : implementation_(make_implementation(cipher, key)), cipher_(cipher) {}
 
 void Aead::seal(std::uint64_t counter, ByteView associated_data,
                 std::span<std::byte> message) const {

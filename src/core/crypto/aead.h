@@ -33,8 +33,9 @@ class Aead {
 #endif
   [[nodiscard]] static Implementation make_implementation(Cipher cipher, const Secret& key);
 
+  /// The attribute lets the following members share the last cache line of an aligned key.
+  [[no_unique_address]] Implementation implementation_;
   Cipher cipher_;
-  Implementation implementation_;
 };
 
 /// Loads what the ciphers need from disk, which the first Aead would otherwise do.

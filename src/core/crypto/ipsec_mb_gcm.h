@@ -17,8 +17,8 @@ class IpsecMbGcm {
                           std::span<std::byte> message) const;
 
  private:
-  const GcmFunctions* functions_;
   GcmKeyData key_data_{};
+  const GcmFunctions* functions_;
 };
 
 }  // namespace mpdgram::crypto

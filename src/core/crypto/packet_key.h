@@ -21,18 +21,36 @@ class PacketKey {
 
   /// Encrypts the payload of `packet` in place and writes the tag to its last kTagSize bytes.
   /// `number` must increase from call to call.
-  void seal_packet(PacketNumber number, std::span<std::byte> packet, std::size_t header_size);
+  void seal_packet(PacketNumber number, std::span<std::byte> packet, std::size_t header_size) {
+    if (number >> kKeyGenerationShift != generation_) [[unlikely]] {
+      change_generation(number >> kKeyGenerationShift);
+    }
+    aead_.seal(number, packet.first(header_size), packet.subspan(header_size));
+  }
 
   /// Decrypts the payload of `packet` in place. Returns false, with an unspecified payload and no
   /// change of state, if the packet is truncated or not authentic. A forged `number` costs at most
   /// one key derivation.
   [[nodiscard]] bool open_packet(PacketNumber number, std::span<std::byte> packet,
-                                 std::size_t header_size);
+                                 std::size_t header_size) {
+    if (packet.size() < header_size + kTagSize) {
+      return false;
+    }
+    return number >> kKeyGenerationShift == generation_
+               ? aead_.open(number, packet.first(header_size), packet.subspan(header_size))
+               : open_other_generation(number, packet, header_size);
+  }
 
  private:
-  Secret subflow_secret_;
+  PacketKey(Cipher cipher, const Secret& subflow_secret);
+
+  [[nodiscard]] bool open_other_generation(PacketNumber number, std::span<std::byte> packet,
+                                           std::size_t header_size);
+  void change_generation(std::uint64_t generation);
+
+  [[no_unique_address]] Aead aead_;  ///< The key of `generation_`.
   std::uint64_t generation_ = 0;
-  Aead aead_;  ///< The key of `generation_`.
+  Secret subflow_secret_;
 };
 
 }  // namespace mpdgram::crypto

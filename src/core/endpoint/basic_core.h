@@ -207,7 +207,7 @@ class BasicCore : public Interface {
                                            std::optional<RefusalReason> refusal = std::nullopt) {
     auto reason = refusal ? refusal : send::validate_batch(now, batch, options);
     const bool has_session =
-        sessions_.modify_session(now, destination.connection_id, [&](Session& session) {
+        sessions_.offer_to_session(now, destination.connection_id, [&](Session& session) {
           if (!reason) {
             reason = session.send_batch(now, first_send_id, batch, options);
           }

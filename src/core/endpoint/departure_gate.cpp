@@ -34,7 +34,10 @@ bool DepartureGate::admit_offer(TimePoint now, Batch batch, const SendOptions& o
   const bool was_slow =
       now < slow_batch_.time + kSlowBatchMemory && byte_count >= slow_batch_.byte_count;
   const bool is_long = has_long_lifetime && (was_slow || is_queue_long(now, byte_count));
-  const Duration flush_time = connection_.get_transfer().estimate_flush_time(now, byte_count);
+  // Only commit_timing needs this costly estimate, and a robot never calls that.
+  const connection::Transfer& transfer = connection_.get_transfer();
+  const Duration flush_time =
+      transfer.is_robot() ? 0s : transfer.estimate_flush_time(now, byte_count);
   if (is_limited_ &&
       (is_long || (flush_time > flush_time_limit_ && options.priority != Priority::high))) {
     return false;

@@ -27,6 +27,8 @@ class DepartureGate {
   /// Returns the least lifetime that a recent batch had left when it was offered.
   [[nodiscard]] Duration get_min_remaining_lifetime() const;
   [[nodiscard]] bool has_long_queue() const { return has_long_queue_; }
+  /// Returns true if update_state has no effect until the next offer.
+  [[nodiscard]] bool is_idle() const { return !queued_batch_ && !has_long_queue_; }
   /// Returns true if the queue is short, and has either just become so or is expected to stay so.
   [[nodiscard]] bool is_open(TimePoint now) const;
 

@@ -10,8 +10,17 @@ constexpr Duration kMaxSecondReadTime = std::chrono::milliseconds{90};
 
 }  // namespace
 
+ReadTracker::Channel& ReadTracker::get_channel(ChannelId id) {
+  for (auto& [other_id, channel] : channels_) {
+    if (other_id == id) {
+      return channel;
+    }
+  }
+  return channels_.emplace_back(id, Channel{}).second;
+}
+
 void ReadTracker::record_take(TimePoint now, const DeliveryId& id) {
-  Channel& channel = channels_[id.channel];
+  Channel& channel = get_channel(id.channel);
   ++channel.unreleased_count;
   ++channel.unsettled_count;
   if (!channel.sample && !relay_only_channels_[id.channel]) {
@@ -20,7 +29,7 @@ void ReadTracker::record_take(TimePoint now, const DeliveryId& id) {
 }
 
 void ReadTracker::record_release(TimePoint now, const DeliveryId& id, ReadResult result) {
-  Channel& channel = channels_[id.channel];
+  Channel& channel = get_channel(id.channel);
   const bool is_slow_second_reader = channel.unsettled_count < channel.unreleased_count &&
                                      channel.sample &&
                                      now > channel.sample->second + kMaxSecondReadTime;
@@ -30,7 +39,7 @@ void ReadTracker::record_release(TimePoint now, const DeliveryId& id, ReadResult
 }
 
 void ReadTracker::record_settlement(TimePoint now, const DeliveryId& id, Disposition disposition) {
-  Channel& channel = channels_[id.channel];
+  Channel& channel = get_channel(id.channel);
   --channel.unsettled_count;
   channel.is_latest_delivered = is_success(disposition);
   if (channel.latest_result == ReadResult::partly_read) {

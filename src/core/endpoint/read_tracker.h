@@ -3,7 +3,7 @@
 #include <optional>
 #include <utility>
 
-#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "base/channel_set.h"
 #include "base/disposition.h"
@@ -52,7 +52,11 @@ class ReadTracker {
   [[nodiscard]] bool is_pending(ChannelId id, const Channel& channel) const;
   void end_sample(TimePoint now, Channel& channel, SequenceNumber sequence, bool is_valid);
 
-  boost::container::flat_map<ChannelId, Channel> channels_;
+  /// Returns the state of the channel `id`, which is added if it is new.
+  [[nodiscard]] Channel& get_channel(ChannelId id);
+
+  /// Searched linearly, since a robot uses few channels. The first one needs no further cache miss.
+  boost::container::small_vector<std::pair<ChannelId, Channel>, 1> channels_;
   ChannelSet relay_only_channels_;
   estimation::WindowedMaximum<2> max_read_time_{std::chrono::milliseconds{500}};
 };

@@ -32,8 +32,8 @@ constexpr Duration kStalledReadTime = 1s;
 
 Session::Session(TimePoint now, const SessionSetup& setup, SessionContext& context,
                  RandomSource& random)
-    : context_(context),
-      id_(setup.config.transfer.connection_id),
+    : id_(setup.config.transfer.connection_id),
+      context_(context),
       peer_(setup.config.transfer.peer),
       epoch_(setup.config.transfer.epoch),
       is_robot_(setup.config.transfer.is_robot),
@@ -47,13 +47,6 @@ Session::Session(TimePoint now, const SessionSetup& setup, SessionContext& conte
       peer_instance_(setup.peer_instance),
       opened_record_{id_, epoch_, setup.robot_key, setup.gateway_key, setup.peer_name} {}
 
-bool Session::is_activated_by_peer() const {
-  // A datagram implies the notice, which may have been lost.
-  return state_ == SessionState::standby &&
-         (connection_.get_peer_phase().phase != wire::Phase::standby ||
-          connection_.get_transfer().is_readable());
-}
-
 bool Session::has_received_last_datagram() const {
   return is_downlink_ending_ && connection_.get_transfer().get_next_receive_sequence() >=
                                     connection_.get_peer_downlink_phase().sent_count;
@@ -63,11 +56,6 @@ bool Session::has_received_last_application_datagram() const {
   const wire::PhaseNotice& notice = connection_.get_peer_downlink_phase();
   return notice.phase >= wire::Phase::relaying &&
          connection_.get_transfer().get_next_receive_sequence() >= notice.sent_count;
-}
-
-bool Session::is_readable() const {
-  return (state_ == SessionState::connected || state_ == SessionState::closing) &&
-         !is_delivery_paused_ && connection_.get_transfer().is_readable();
 }
 
 bool Session::is_stateless_reset(const wire::PacketView& view) const {
@@ -112,7 +100,27 @@ bool Session::has_unsettled_datagrams() {
   return connection_.get_transfer().get_receiver().has_unsettled_datagrams();
 }
 
-void Session::update_state(TimePoint now) {
+void Session::update_after_transfer(TimePoint now) {
+  if (is_steady_ && connection_.is_control_plane_idle(now)) [[likely]] {
+    update_reachability(now);
+    update_relay_state(now);
+  } else {
+    update_state(now);
+  }
+}
+
+bool Session::compute_is_steady(TimePoint now) const {
+  const bool is_moving = is_leaving_ || is_draining_ || is_downlink_ending_ || has_peer_left() ||
+                         connection_.get_peer_downlink_phase().phase >= wire::Phase::switching ||
+                         connection_.get_move_intent() != wire::MoveIntent::none ||
+                         connection_.has_permitted_departure() ||
+                         (!is_robot_ && now < downlink_hold_end_);
+  return !is_moving && connection_.is_established() && departure_gate_.is_idle() &&
+         get_control_timeout() == kNever;
+}
+
+[[gnu::noinline]] void Session::update_state(TimePoint now) {
+  is_steady_ = false;
   if (state_ == SessionState::finished) {
     write_last_records(now);
     return;
@@ -132,6 +140,7 @@ void Session::update_state(TimePoint now) {
     }
     if (state_ == SessionState::connected) {
       update_connected_state(now);
+      is_steady_ = compute_is_steady(now);
       return;
     }
     if (state_ == SessionState::closing) {
@@ -179,14 +188,12 @@ void Session::update_connected_state(TimePoint now) {
   update_reachability(now);
   departure_gate_.update_state(now);
   if (is_robot_) {
-    if (!is_idle_operator(now)) {
-      connection_.announce_relay_delay(now, context_.endpoint.relay_delay);
-    }
+    update_relay_state(now);
     const auto& request = connection_.get_move_request();
     is_draining_ |= request && request->cause == wire::MoveCause::drain;
   } else {
     answer_move_intent(now);
-    report_paths_to_operator(now);
+    update_relay_state(now);
     update_downlink_hold(now);
   }
   if (const auto notice = is_robot_ ? connection_.poll_reader_notice() : std::nullopt) {
@@ -198,19 +205,34 @@ void Session::update_connected_state(TimePoint now) {
   }
 }
 
-TimePoint Session::get_next_timeout() const {
-  TimePoint timeout = connection_.get_next_timeout();
-  if (state_ != SessionState::finished) {
-    timeout = std::min({timeout, phase_.get_next_timeout(), downlink_phase_.get_next_timeout(),
-                        report_probe_time_});
+void Session::update_relay_state(TimePoint now) {
+  if (is_robot_ && !is_idle_operator(now)) {
+    connection_.announce_relay_delay(now, context_.endpoint.relay_delay);
+  } else if (!is_robot_ && is_operator_) {
+    report_paths_to_operator(now);
   }
-  if (!connection_.get_reset_reason() && state_ != SessionState::finished) {
+}
+
+TimePoint Session::get_next_timeout() const {
+  const TimePoint timeout =
+      std::min(connection_.get_next_timeout(), is_steady_ ? kNever : get_control_timeout());
+  return state_ == SessionState::connected && is_reachable_
+             ? std::min(timeout, get_silence_deadline())
+             : timeout;
+}
+
+[[gnu::noinline]] TimePoint Session::get_control_timeout() const {
+  if (state_ == SessionState::finished) {
+    return kNever;
+  }
+  TimePoint timeout =
+      std::min({phase_.get_next_timeout(), downlink_phase_.get_next_timeout(), report_probe_time_});
+  if (!connection_.get_reset_reason()) {
     timeout = std::min(
         {timeout, writable_deadline_, flush_report_deadline_, duplicates_.get_next_timeout()});
   }
   if (state_ == SessionState::connected) {
-    timeout = std::min(timeout, writable_deadline_ != kNever ? downlink_hold_end_ : kNever);
-    return is_reachable_ ? std::min(timeout, get_silence_deadline()) : timeout;
+    return std::min(timeout, writable_deadline_ != kNever ? downlink_hold_end_ : kNever);
   }
   if (state_ == SessionState::closing) {
     return std::min({timeout, state_deadline_, get_abort_time()});
@@ -239,7 +261,9 @@ std::optional<RefusalReason> Session::send_batch(TimePoint now, SendId first_sen
   // An operator has already accepted what a relay offers, and selects the moment of its own switch.
   const bool is_refusable = options.channel != kReservedChannel;
   const bool is_switching = connection_.get_peer_downlink_phase().phase == wire::Phase::switching;
-  if ((!departure_gate_.admit_offer(now, batch, options) || is_switching) && is_refusable) {
+  const bool is_admitted = departure_gate_.admit_offer(now, batch, options);
+  is_steady_ &= departure_gate_.is_idle();
+  if ((!is_admitted || is_switching) && is_refusable) {
     return RefusalReason::not_connected;
   }
   if (is_refusable && expires_in_hold(now, options)) {
@@ -337,7 +361,7 @@ TimePoint Session::get_silence_start() const {
   return probe_time_ > answer_time ? std::min(start, probe_time_) : start;
 }
 
-TimePoint Session::get_answer_due_time() const {
+[[gnu::flatten]] TimePoint Session::get_answer_due_time() const {
   // A path that was already overdue at the latest answer has failed by itself.
   const TimePoint due_time =
       connection_.get_transfer().find_feedback_due_time(connection_.get_last_answer_time());
@@ -355,15 +379,20 @@ TimePoint Session::get_abort_time() const {
 }
 
 void Session::update_reachability(TimePoint now) {
-  bool is_reachable = now < get_silence_deadline();
-  if (is_reachable_ && !is_reachable) {
+  if ((now < get_silence_deadline()) != is_reachable_) [[unlikely]] {
+    change_reachability(now);
+  }
+}
+
+[[gnu::noinline]] void Session::change_reachability(TimePoint now) {
+  if (is_reachable_) {
     silence_timeout_ = std::max(kSilenceTimeout, 2 * connection_.get_rtt_range().min);
-    is_reachable = now < get_silence_deadline();
+    if (now < get_silence_deadline()) {
+      return;
+    }
   }
-  if (is_reachable != is_reachable_) {
-    is_reachable_ = is_reachable;
-    push_event(Reachability{is_reachable});
-  }
+  is_reachable_ = !is_reachable_;
+  push_event(Reachability{is_reachable_});
 }
 
 void Session::update_phase(TimePoint now) {
@@ -445,8 +474,8 @@ void Session::answer_move_intent(TimePoint now) {
 }
 
 /// An operator has no time to ask for the summaries when its robot has moved.
-void Session::report_paths_to_operator(TimePoint now) {
-  if (is_operator_ && now >= summary_time_ && !is_idle_operator(now) &&
+[[gnu::noinline]] void Session::report_paths_to_operator(TimePoint now) {
+  if (now >= summary_time_ && !is_idle_operator(now) &&
       connection_.get_move_intent() == wire::MoveIntent::none) {
     summary_time_ = now + kSummaryInterval;
     connection_.send_path_summaries(
@@ -492,6 +521,7 @@ void Session::update_downlink_hold(TimePoint now) {
 }
 
 void Session::request_writable(TimePoint now, TimePoint due_time) {
+  is_steady_ = false;
   writable_deadline_ = std::min({writable_deadline_, due_time, now + kMoveWritableTimeout});
 }
 

@@ -76,7 +76,12 @@ class Session {
   /// A weight above the default marks a robot that an operator drives.
   [[nodiscard]] bool is_driven() const { return path::is_driven(connection_.get_weight()); }
   /// Returns true if the session is a standby that the peer has begun to use.
-  [[nodiscard]] bool is_activated_by_peer() const;
+  [[nodiscard]] bool is_activated_by_peer() const {
+    // A datagram implies the notice, which may have been lost.
+    return state_ == SessionState::standby &&
+           (connection_.get_peer_phase().phase != wire::Phase::standby ||
+            connection_.get_transfer().is_readable());
+  }
   /// Returns true once the peer has settled or given up every datagram from before `leave`, except
   /// on the channels of its PhaseNotice::unsettled_mask.
   [[nodiscard]] bool is_flushed() const {
@@ -100,7 +105,10 @@ class Session {
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
   [[nodiscard]] DepartureGate& get_departure_gate() { return departure_gate_; }
   [[nodiscard]] const DepartureGate& get_departure_gate() const { return departure_gate_; }
-  [[nodiscard]] bool is_readable() const;
+  [[nodiscard]] bool is_readable() const {
+    return (state_ == SessionState::connected || state_ == SessionState::closing) &&
+           !is_delivery_paused_ && connection_.get_transfer().is_readable();
+  }
   /// Returns true if the connection has ended, but the application may still read from it.
   [[nodiscard]] bool is_flushing_receiver() const {
     return state_ == SessionState::closing && connection_.is_aborted_by_peer();
@@ -131,7 +139,15 @@ class Session {
 
   /// Reports what has changed. Call it after every input to the connection, and at its timeouts.
   void update_state(TimePoint now);
+  /// Has the same effect, if the input was a packet, a timeout, a read or send_batch. Between
+  /// moves and control messages, it reads a few members instead of the whole control plane.
+  void update_after_transfer(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
+  /// Prefetches the members outside the connection that a datagram's arrival and delivery need.
+  void prefetch_state() const {
+    prefetch_members<&Session::id_, &Session::reads_>(*this);
+    traffic_meter_.prefetch_state();
+  }
 
   /// Reports Connected. The session must be a standby.
   void activate(TimePoint now);
@@ -192,10 +208,16 @@ class Session {
   }
   /// Returns when the close of an incomplete move gives up on a silent gateway, or kNever.
   [[nodiscard]] TimePoint get_abort_time() const;
+  /// Returns true if, until the next input to the control plane, update_state can do no more than
+  /// update_reachability and update_relay_state, and has no timer of its own.
+  [[nodiscard]] bool compute_is_steady(TimePoint now) const;
+  [[nodiscard]] TimePoint get_control_timeout() const;
   void update_connected_state(TimePoint now);
+  void update_relay_state(TimePoint now);
   void update_report_probes(TimePoint now);
   void update_closing_state(TimePoint now);
   void update_reachability(TimePoint now);
+  void change_reachability(TimePoint now);
   void update_phase(TimePoint now);
   void report_flush(TimePoint now);
   void update_downlink_phase(TimePoint now);
@@ -214,8 +236,8 @@ class Session {
   void write_last_records(TimePoint now);
   void push_event(EventDetail detail);
 
-  SessionContext& context_;
   ConnectionId id_;
+  SessionContext& context_;
   PeerId peer_;
   Epoch epoch_;
   SessionState state_ = SessionState::connecting;
@@ -230,8 +252,15 @@ class Session {
   bool is_draining_ = false;  ///< Robot only: whether the gateway has announced its drain.
   bool is_delivery_paused_ = false;
   bool has_reported_flush_ = false;
+  bool is_steady_ = false;  ///< See compute_is_steady.
   SoftwareVersion peer_version_;
   ResetReason close_reason_ = ResetReason::closed;
+  TimePoint probe_time_ = TimePoint::min();
+  Duration silence_timeout_ = kSilenceTimeout;
+  TimePoint latest_taken_deadline_ = kDistantPast;  ///< Of the datagrams from take_datagram.
+  ServiceMeter service_meter_;
+  ReadTracker reads_;
+  // The members above are prefetched for each packet.
   /// When the state `connecting` or `closing` ends at the latest.
   TimePoint state_deadline_;
   /// Until then, pending outcomes extend the close of a move while the gateway answers. They are
@@ -239,23 +268,18 @@ class Session {
   TimePoint max_close_time_ = kDistantPast;
   /// Until then, a close that began during silence waits for the end of the gateway's downlink.
   TimePoint min_abort_time_ = TimePoint::min();
-  TimePoint probe_time_ = TimePoint::min();
   TimePoint latest_send_deadline_ = TimePoint::min();
   /// The latest deadline of an accepted datagram of the application.
   TimePoint latest_accepted_deadline_ = kDistantPast;
-  TimePoint latest_taken_deadline_ = kDistantPast;  ///< Of the datagrams from take_datagram.
   TimePoint report_probe_time_ = kNever;
   TimePoint summary_time_ = TimePoint::min();  ///< When an operator next gets PathSummaries.
-  Duration silence_timeout_ = kSilenceTimeout;
   TimePoint downlink_hold_end_ = kNever;
   TimePoint writable_deadline_ = kNever;  ///< kNever unless a Writable event is due.
   /// When the report of Phase::flushed stops waiting for the applications, or kNever.
   TimePoint flush_report_deadline_ = kNever;
   std::uint64_t departure_unknown_count_ = 0;  ///< The unknown outcomes before `leave`.
-  ReadTracker reads_;
   PhaseAnnouncer phase_{connection_};
   PhaseAnnouncer downlink_phase_{connection_};
-  ServiceMeter service_meter_;
   TrafficMeter traffic_meter_;
   DepartureGate departure_gate_{connection_};
   DuplicateDetector duplicates_{connection_, is_operator_};

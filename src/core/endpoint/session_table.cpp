@@ -14,7 +14,7 @@ constexpr Duration kIncidentCheckInterval = std::chrono::milliseconds{100};
 /// While all its paths answer, the check reads the rest of a session's state only this often.
 constexpr Duration kHealthyCheckInterval = std::chrono::seconds{1};
 
-bool is_control_packet(const wire::PacketView& view) {
+[[gnu::noinline]] bool is_control_packet(const wire::PacketView& view) {
   if (view.header.type != wire::PacketType::data) {
     return true;
   }
@@ -39,6 +39,7 @@ Session& SessionTable::create_session(TimePoint now, SessionSetup setup) {
   }
   auto& entry = entries_[setup.config.transfer.connection_id];
   entry = std::make_unique<Entry>(now, setup, context_, random_);
+  get_cache_slot(entry->session.get_id()) = {entry->session.get_id(), entry.get()};
   return entry->session;
 }
 
@@ -46,17 +47,18 @@ void SessionTable::commit_session(TimePoint now, ConnectionId id) {
   // Commits are periodic while any session is live.
   context_.log.schedule_commit(now + LogBatcher::kCommitInterval);
   Entry& entry = *entries_.at(id);
-  entry.timer = timers_.push({kNever, &entry});
+  entry.timer = timers_.add_timer(&entry);
   entry.position = ++latest_position_;
   live_entries_.emplace(entry.position, &entry);
   schedule_entry(now, entry);
 }
 
-void SessionTable::discard_session(ConnectionId id) { entries_.erase(id); }
+void SessionTable::discard_session(ConnectionId id) { erase_entry(id); }
 
-const Session* SessionTable::find_session(ConnectionId id) const {
-  const Entry* entry = find_live_entry(id);
-  return entry != nullptr ? &entry->session : nullptr;
+[[gnu::noinline]] void SessionTable::erase_entry(ConnectionId id) {
+  get_cache_slot(id) = {id, nullptr};
+  prefetched_entry_ = nullptr;
+  entries_.erase(id);
 }
 
 void SessionTable::modify_sessions(TimePoint now, absl::FunctionRef<void(Session&)> operation) {
@@ -100,7 +102,7 @@ bool SessionTable::visit_entries(Cursor& cursor, std::size_t count,
   auto next = live_entries_.lower_bound(cursor);
   for (; next != live_entries_.end() && slice.size() < std::min(count, kSliceSize); ++next) {
     slice.push_back(next->second);
-    prefetch_members(next->second->position, next->second->load);
+    prefetch_members<&Entry::position, &Entry::load>(*next->second);
   }
   cursor = next == live_entries_.end() ? 0 : next->first;
   for (Entry* entry : slice) {
@@ -113,13 +115,14 @@ void SessionTable::abort_session(TimePoint now, ConnectionId id, ResetReason rea
   modify_session(now, id, [&](Session& session) { session.get_connection().abort(now, reason); });
 }
 
-const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& packet,
-                                           const wire::PacketView& view) {
-  const auto iterator = entries_.find(view.header.connection_id);
-  if (iterator == entries_.end()) {
+[[gnu::flatten]] const Session* SessionTable::handle_packet(TimePoint now,
+                                                            const ReceivedPacket& packet,
+                                                            const wire::PacketView& view) {
+  Entry* const found_entry = find_entry(view.header.connection_id);
+  if (found_entry == nullptr) {
     return nullptr;
   }
-  Entry& entry = *iterator->second;
+  Entry& entry = *found_entry;
   connection::Connection& connection = entry.session.get_connection();
   PeerLoad& load = entry.load;
   if (std::exchange(load.update_number, load_update_number_) != load_update_number_) {
@@ -132,10 +135,13 @@ const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& 
     ++context_.totals.datagrams.dropped[static_cast<std::size_t>(DropReason::rate_limited)];
     return &entry.session;
   }
-  if (entry.session.is_stateless_reset(view)) {
+  if (entry.session.is_stateless_reset(view)) [[unlikely]] {
     entry.session.get_duplicate_detector().handle_reset(
         now, connection.has_answered_from(view.header.destination_port, packet.route.remote));
-  } else if (!connection.handle_packet(now, packet, view)) {
+    schedule_entry(now, entry);
+    return &entry.session;
+  }
+  if (!connection.handle_packet(now, packet, view)) {
     // Forged and replayed packets are not charged, or anybody could use up a peer's rate.
     if (is_excess) {
       load.control_limiter.take_token(now, PeerLoad::kControlLimit);
@@ -149,7 +155,7 @@ const Session* SessionTable::handle_packet(TimePoint now, const ReceivedPacket& 
       ++datagram_count_;
     }
   }
-  schedule_entry(now, entry);
+  schedule_transfer(now, entry);
   return &entry.session;
 }
 
@@ -165,17 +171,18 @@ Importance SessionTable::get_importance(std::span<const std::byte> packet) const
   return is_control_packet(*view) ? Importance::control : Importance::ordinary;
 }
 
-void SessionTable::prefetch_state(const wire::PacketHeader& header) {
-  if (const auto next = entries_.find(header.connection_id); next != entries_.end()) {
-    const Entry& entry = *next->second;
-    prefetch_range(&entry, &entry.session.get_connection());
-    entry.session.get_connection().prefetch_own_state(header);
+[[gnu::flatten]] void SessionTable::prefetch_state(std::span<const std::byte> packet) {
+  if (prefetched_entry_ != nullptr) {
+    prefetched_entry_->session.get_connection().prefetch_linked_state(prefetched_packet_);
   }
-  if (const Entry* entry = find_live_entry(prefetched_header_.connection_id)) {
-    prefetch_object(*entry->timer);
-    entry->session.get_connection().prefetch_linked_state(prefetched_header_);
+  prefetched_packet_ = wire::peek_address(packet);
+  prefetched_entry_ = find_entry(prefetched_packet_.connection_id);
+  if (const Entry* entry = prefetched_entry_) {
+    prefetch_members<&Entry::position, &Entry::load>(*entry);
+    entry->session.prefetch_state();
+    entry->session.get_connection().prefetch_own_state(prefetched_packet_.type ==
+                                                       wire::PacketType::data);
   }
-  prefetched_header_ = header;
 }
 
 void SessionTable::list_readable_peers(std::vector<PeerId>& peers) const {
@@ -187,47 +194,57 @@ void SessionTable::list_readable_peers(std::vector<PeerId>& peers) const {
 }
 
 void SessionTable::prefetch_session(ConnectionId id) const {
-  if (const auto iterator = entries_.find(id); iterator != entries_.end()) {
-    const Entry& entry = *iterator->second;
-    prefetch_members(entry.position, entry.session);
-    entry.session.get_connection().prefetch_send_state();
+  if (const Entry* entry = find_entry(id)) {
+    prefetch_members<&Entry::position, &Entry::session>(*entry);
+    entry->session.get_connection().prefetch_send_state();
   }
 }
 
 void SessionTable::handle_timeout(TimePoint now) {
-  while (!timers_.empty() && timers_.top().expiry_time <= now) {
-    Entry& entry = *timers_.top().entry;
-    prefetch_object(entry);
+  while (timers_.get_first_time() <= now) {
+    Entry& entry = *timers_.get_first_value();
+    connection::Connection& connection = entry.session.get_connection();
+    prefetch_members<&Entry::position, &Entry::load>(entry);
+    entry.session.prefetch_state();
+    connection.prefetch_own_state(false);
     set_timer(entry, kNever);
-    entry.session.get_connection().get_transfer().prefetch_linked_state(std::nullopt);
-    entry.session.get_connection().handle_timeout(now);
-    schedule_entry(now, entry);
+    connection.get_transfer().prefetch_paths();
+    connection.handle_timeout(now);
+    schedule_transfer(now, entry);
   }
   for (auto sweep = sweeps_.begin(); sweep != sweeps_.end();) {
     sweep = advance_sweep(now, *sweep) ? sweeps_.erase(sweep) : std::next(sweep);
   }
 }
 
-std::optional<Transmit> SessionTable::poll_transmit(TimePoint now, std::span<std::byte> buffer) {
+[[gnu::flatten]] std::optional<Transmit> SessionTable::poll_transmit(TimePoint now,
+                                                                     std::span<std::byte> buffer) {
   while (!transmit_queue_.empty()) {
     Entry& entry = transmit_queue_.front();
     transmit_queue_.pop_front();
     connection::Connection& connection = entry.session.get_connection();
-    if (auto transmit = connection.poll_transmit(now, buffer)) {
-      transmit_queue_.push_back(entry);
-      return transmit;
+    if (connection.may_transmit(now)) {
+      if (auto transmit = connection.poll_transmit(now, buffer)) {
+        transmit_queue_.push_back(entry);
+        return transmit;
+      }
     }
-    const bool is_live = entry.position != 0;
-    if (is_live && connection.get_reset_reason() && !entry.session.is_flushing_receiver()) {
-      schedule_entry(now, entry);
-    } else if (!is_live && connection.is_closed() && !entry.session.has_unsettled_datagrams()) {
-      timers_.erase(entry.timer);
-      entries_.erase(entry.session.get_id());
-    } else {
-      set_timer(entry, entry.session.get_next_timeout());
-    }
+    finish_polling(now, entry);
   }
   return std::nullopt;
+}
+
+void SessionTable::finish_polling(TimePoint now, Entry& entry) {
+  const connection::Connection& connection = entry.session.get_connection();
+  const bool is_live = entry.position != 0;
+  if (is_live && connection.get_reset_reason() && !entry.session.is_flushing_receiver()) {
+    schedule_entry(now, entry);
+  } else if (!is_live && connection.is_closed() && !entry.session.has_unsettled_datagrams()) {
+    timers_.remove_timer(entry.timer);
+    erase_entry(entry.session.get_id());
+  } else {
+    set_timer(entry, entry.session.get_next_timeout());
+  }
 }
 
 template <typename Read>
@@ -241,7 +258,7 @@ std::invoke_result_t<Read, Session&> SessionTable::read_next_session(TimePoint n
       receive_queue_.pop_front();
       turn_datagram_count_ = 0;
     }
-    schedule_entry(now, entry);
+    schedule_transfer(now, entry);
     if (datagram) {
       return datagram;
     }
@@ -249,17 +266,17 @@ std::invoke_result_t<Read, Session&> SessionTable::read_next_session(TimePoint n
   return std::nullopt;
 }
 
-std::optional<Datagram> SessionTable::receive(TimePoint now) {
+[[gnu::flatten]] std::optional<Datagram> SessionTable::receive(TimePoint now) {
   return read_next_session(now, 1, [&](Session& session) { return session.receive(now); });
 }
 
-std::optional<TakenDatagram> SessionTable::take_datagram(TimePoint now) {
+[[gnu::flatten]] std::optional<TakenDatagram> SessionTable::take_datagram(TimePoint now) {
   return read_next_session(now, kForwardingTurnSize,
                            [&](Session& session) { return session.take_datagram(now); });
 }
 
 bool SessionTable::settle_datagram(const DeliveryId& id, Disposition disposition) {
-  Entry& entry = *entries_.at(id.connection_id);
+  Entry& entry = *find_entry(id.connection_id);
   entry.session.settle_datagram(latest_input_time_, id, disposition);
   const bool is_complete = entry.position == 0 ? !entry.session.has_unsettled_datagrams()
                                                : entry.session.has_peer_left();
@@ -271,24 +288,16 @@ bool SessionTable::settle_datagram(const DeliveryId& id, Disposition disposition
 
 bool SessionTable::release_datagram(const DeliveryId& id, ReadResult result) {
   // A connection can end while a second reader still has a settled datagram.
-  const auto iterator = entries_.find(id.connection_id);
-  if (iterator == entries_.end()) {
+  Entry* const entry = find_entry(id.connection_id);
+  if (entry == nullptr) {
     return false;
   }
-  Entry& entry = *iterator->second;
-  entry.session.release_datagram(latest_input_time_, id, result);
-  if (entry.position == 0 || !entry.session.has_peer_left()) {
+  entry->session.release_datagram(latest_input_time_, id, result);
+  if (entry->position == 0 || !entry->session.has_peer_left()) {
     return false;
   }
-  schedule_entry(latest_input_time_, entry);
+  schedule_entry(latest_input_time_, *entry);
   return true;
-}
-
-TimePoint SessionTable::get_next_timeout() const {
-  if (!transmit_queue_.empty() || !sweeps_.empty()) {
-    return latest_input_time_;
-  }
-  return timers_.empty() ? kNever : timers_.top().expiry_time;
 }
 
 void SessionTable::check_incidents(TimePoint now, Entry& entry) {
@@ -395,15 +404,25 @@ void SessionTable::collect_statistics(TimePoint now, Statistics& statistics) con
   }
 }
 
-SessionTable::Entry* SessionTable::find_live_entry(ConnectionId id) const {
+[[gnu::noinline]] SessionTable::Entry* SessionTable::load_entry(ConnectionId id) const {
   const auto iterator = entries_.find(id);
-  const bool is_live = iterator != entries_.end() && iterator->second->position != 0;
-  return is_live ? iterator->second.get() : nullptr;
+  Entry* const entry = iterator != entries_.end() ? iterator->second.get() : nullptr;
+  get_cache_slot(id) = {id, entry};
+  return entry;
 }
 
-void SessionTable::schedule_entry(TimePoint now, Entry& entry) {
-  latest_input_time_ = now;
+[[gnu::noinline]] void SessionTable::schedule_entry(TimePoint now, Entry& entry) {
   entry.session.update_state(now);
+  queue_entry(now, entry);
+}
+
+[[gnu::flatten]] void SessionTable::schedule_transfer(TimePoint now, Entry& entry) {
+  entry.session.update_after_transfer(now);
+  queue_entry(now, entry);
+}
+
+void SessionTable::queue_entry(TimePoint now, Entry& entry) {
+  latest_input_time_ = now;
   if (!entry.transmit_hook.is_linked()) {
     transmit_queue_.push_back(entry);
   }
@@ -413,8 +432,14 @@ void SessionTable::schedule_entry(TimePoint now, Entry& entry) {
   } else if (!is_readable && entry.receive_hook.is_linked()) {
     receive_queue_.erase(receive_queue_.iterator_to(entry));
   }
+  if (entry.session.get_state() != SessionState::connected || now >= entry.incident_check_time) {
+    record_session_state(now, entry);
+  }
+}
+
+[[gnu::noinline]] void SessionTable::record_session_state(TimePoint now, Entry& entry) {
   const SessionState state = entry.session.get_state();
-  if (state == SessionState::connected && now >= entry.incident_check_time) {
+  if (state == SessionState::connected) {
     check_incidents(now, entry);
   } else if (state == SessionState::finished && entry.position != 0) {
     live_entries_.erase(std::exchange(entry.position, 0));
@@ -425,8 +450,8 @@ void SessionTable::schedule_entry(TimePoint now, Entry& entry) {
 }
 
 void SessionTable::set_timer(Entry& entry, TimePoint expiry_time) {
-  if ((*entry.timer).expiry_time != expiry_time) {
-    timers_.update(entry.timer, {expiry_time, &entry});
+  if (std::exchange(entry.expiry_time, expiry_time) != expiry_time) {
+    timers_.set_expiry_time(entry.timer, expiry_time);
   }
 }
 

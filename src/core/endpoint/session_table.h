@@ -7,7 +7,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
-#include <boost/heap/d_ary_heap.hpp>
 #include <boost/intrusive/list.hpp>
 
 #include "base/robot_counters.h"
@@ -16,6 +15,7 @@
 #include "core/endpoint/load_monitor.h"
 #include "core/endpoint/peer_load.h"
 #include "core/endpoint/session.h"
+#include "core/endpoint/timer_heap.h"
 
 namespace mpdgram::endpoint {
 
@@ -51,7 +51,10 @@ class SessionTable {
   /// Returns the number of sessions that have not finished.
   [[nodiscard]] std::size_t get_live_count() const { return live_entries_.size(); }
   /// Returns null if the session does not exist or has finished.
-  [[nodiscard]] const Session* find_session(ConnectionId id) const;
+  [[nodiscard]] const Session* find_session(ConnectionId id) const {
+    const Entry* entry = find_live_entry(id);
+    return entry != nullptr ? &entry->session : nullptr;
+  }
 
   /// Calls `operation` on the session `id` and schedules its output. Returns false, without a call,
   /// if find_session would return null.
@@ -61,6 +64,17 @@ class SessionTable {
     if (entry != nullptr) {
       operation(entry->session);
       schedule_entry(now, *entry);
+    }
+    return entry != nullptr;
+  }
+
+  /// Like modify_session, for an `operation` that only offers a batch.
+  template <typename Operation>
+  bool offer_to_session(TimePoint now, ConnectionId id, Operation operation) {
+    Entry* entry = find_live_entry(id);
+    if (entry != nullptr) {
+      operation(entry->session);
+      schedule_transfer(now, *entry);
     }
     return entry != nullptr;
   }
@@ -94,8 +108,8 @@ class SessionTable {
                                              const wire::PacketView& view);
   /// Reads only the header of `packet`, which is not yet authenticated.
   [[nodiscard]] Importance get_importance(std::span<const std::byte> packet) const;
-  /// Prefetches the session of `header`, and what the session of the previous call points to.
-  void prefetch_state(const wire::PacketHeader& header);
+  /// Prefetches the session of `packet`, and what the session of the previous call points to.
+  void prefetch_state(std::span<const std::byte> packet);
   /// Prefetches all that the session `id` needs to send a datagram or to process feedback.
   void prefetch_session(ConnectionId id) const;
   void handle_timeout(TimePoint now);
@@ -108,7 +122,10 @@ class SessionTable {
   [[nodiscard]] bool is_readable() const { return !receive_queue_.empty(); }
   /// Sets `peers` to those of the first kSliceSize readable sessions.
   void list_readable_peers(std::vector<PeerId>& peers) const;
-  [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return transmit_queue_.empty() && sweeps_.empty() ? timers_.get_first_time()
+                                                      : latest_input_time_;
+  }
 
   /// Robot only. `lister` appends the paths that have no subflow, so that they are logged too.
   void set_unconnected_path_lister(PathLister lister) {
@@ -134,26 +151,18 @@ class SessionTable {
   [[nodiscard]] const RobotCounters& get_robot_totals() const { return robot_totals_; }
 
  private:
-  struct Entry;
-  struct Timer {
-    TimePoint expiry_time = kNever;
-    Entry* entry = nullptr;
-    /// The greatest element is at the top of the heap.
-    bool operator<(const Timer& other) const { return expiry_time > other.expiry_time; }
-  };
-  using TimerHeap =
-      boost::heap::d_ary_heap<Timer, boost::heap::arity<4>, boost::heap::mutable_<true>>;
   using Hook = boost::intrusive::list_member_hook<>;
 
-  struct Entry {
+  struct alignas(kCacheLineSize) Entry {
     Entry(TimePoint now, const SessionSetup& setup, SessionContext& context, RandomSource& random)
         : session(now, setup, context, random), incidents(session.get_id(), context.log) {}
     Cursor position = 0;  ///< In `live_entries_`, or 0 if the session is not there.
     Hook transmit_hook;
     Hook receive_hook;
-    TimerHeap::handle_type timer;
-    PeerLoad load;
+    TimerHeap<Entry*>::Handle timer = 0;
+    TimePoint expiry_time = kNever;  ///< Of `timer`.
     TimePoint incident_check_time = TimePoint::min();
+    PeerLoad load;
     TimePoint healthy_check_time;
     std::size_t path_count = 0;  ///< At the latest complete check for incidents.
     Session session;
@@ -165,6 +174,12 @@ class SessionTable {
   template <Hook Entry::*Member>
   using EntryList =
       boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, Hook, Member>>;
+
+  /// The result of a recent lookup, which may be null. The calls for one packet repeat it.
+  struct CachedEntry {
+    ConnectionId id{};
+    Entry* entry = nullptr;
+  };
 
   struct Sweep {
     SessionOperation operation;
@@ -180,7 +195,20 @@ class SessionTable {
   void report_health(TimePoint now, Entry& entry);
   /// Makes `counters` the latest sample of `entry`, and updates the sums.
   void record_sample(Entry& entry, const DatagramCounters& counters);
-  [[nodiscard]] Entry* find_live_entry(ConnectionId id) const;
+  [[nodiscard]] Entry* find_entry(ConnectionId id) const {
+    const CachedEntry& cached = get_cache_slot(id);
+    return cached.id == id ? cached.entry : load_entry(id);
+  }
+  [[nodiscard]] Entry* find_live_entry(ConnectionId id) const {
+    Entry* entry = find_entry(id);
+    return entry != nullptr && entry->position != 0 ? entry : nullptr;
+  }
+  [[nodiscard]] CachedEntry& get_cache_slot(ConnectionId id) const {
+    return cache_[static_cast<std::uint64_t>(id) % cache_.size()];
+  }
+  /// Looks `id` up in `entries_`, and caches the result.
+  [[nodiscard]] Entry* load_entry(ConnectionId id) const;
+  void erase_entry(ConnectionId id);
   /// Returns the first datagram that `read` gets from the readable sessions, in turns of at most
   /// `turn_size` datagrams.
   template <typename Read>
@@ -189,11 +217,19 @@ class SessionTable {
   /// Queues `entry` for the outputs that an input may have caused. Its timer is set only when it
   /// leaves the transmit queue, which is once for a whole group of inputs.
   void schedule_entry(TimePoint now, Entry& entry);
+  /// The same after an input that Session::update_after_transfer covers.
+  void schedule_transfer(TimePoint now, Entry& entry);
+  void queue_entry(TimePoint now, Entry& entry);
+  /// Checks a connected session for incidents, or removes a finished one from `live_entries_`.
+  void record_session_state(TimePoint now, Entry& entry);
+  /// Sets the timer of `entry`, which has nothing more to transmit, or lets it finish or erases it.
+  void finish_polling(TimePoint now, Entry& entry);
   void set_timer(Entry& entry, TimePoint expiry_time);
 
   SessionContext& context_;
   RandomSource& random_;
   absl::flat_hash_map<ConnectionId, std::unique_ptr<Entry>> entries_;
+  mutable std::array<CachedEntry, 64> cache_;
   absl::btree_map<Cursor, Entry*> live_entries_;
   /// By the name of the robot, which outlasts a replacement of its key.
   absl::btree_map<std::string, std::shared_ptr<connection::UsageMeter>> usage_meters_;
@@ -202,9 +238,11 @@ class SessionTable {
   EntryList<&Entry::transmit_hook> transmit_queue_;
   EntryList<&Entry::receive_hook> receive_queue_;
   std::size_t turn_datagram_count_ = 0;  ///< Of the first session in `receive_queue_`.
-  TimerHeap timers_;
+  TimerHeap<Entry*> timers_;
   TimePoint latest_input_time_;
-  wire::PacketHeader prefetched_header_;
+  /// Of the latest call of prefetch_state.
+  const Entry* prefetched_entry_ = nullptr;
+  wire::PacketAddress prefetched_packet_;
   std::uint64_t datagram_count_ = 0;
   std::uint32_t load_update_number_ = 0;
   LoadOperation update_load_;

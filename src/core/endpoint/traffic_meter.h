@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/duration_math.h"
+#include "base/prefetch.h"
 #include "core/connection/transfer.h"
 
 namespace mpdgram::endpoint {
@@ -24,6 +25,7 @@ class TrafficMeter {
 
   /// Counts a datagram that has left the receive buffer in time.
   void count_arrival() { ++arrival_count_; }
+  void prefetch_state() const { prefetch_object(arrival_count_); }
 
   /// Ends an interval of `length`. Each Direction::recent is first multiplied by its `loss_decays`.
   /// Unless `measures_loss`, the interval counts only for the rate.

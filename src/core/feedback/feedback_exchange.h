@@ -51,8 +51,11 @@ class FeedbackExchange {
 
  private:
   [[nodiscard]] bool has_limit_changed() const;
-  void predict_next_frame(estimation::PeerTime send_time);
-  void request_report(TimePoint now, const path::Path& path, Duration delay);
+  /// Takes the send time of a frame's first datagram, as a reading of the peer's clock.
+  void predict_next_frame(TimePoint time);
+  /// Returns when the second of two consecutive reports times out, or kNever.
+  [[nodiscard]] TimePoint find_second_timeout() const;
+  void request_report(TimePoint now, path::Path& path, Duration delay);
   void sample_peer_clock(TimePoint now, const path::Path& path, estimation::PeerTime send_time,
                          std::optional<Duration> latest_wall_time);
   void handle_path_reports(TimePoint now, const path::Path& arrival_path,

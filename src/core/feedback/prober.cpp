@@ -39,13 +39,6 @@ Duration compute_min_interval(std::optional<std::uint32_t> limit) {
 
 }  // namespace
 
-void Prober::handle_packet_received(TimePoint now, bool is_data) {
-  unanswered_since_ = alarm_time_ = kNever;
-  if (is_data) {
-    latest_data_arrival_ = now;
-  }
-}
-
 void Prober::handle_ack_eliciting_sent(TimePoint now, const path::Path& path, Duration delay) {
   if (path.get_liveness().has_failed(now)) {
     backoff_jitter_ = 1 - 0.25 * context_.draw_fraction();
@@ -79,8 +72,8 @@ void Prober::handle_path_closed(TimePoint now) {
   }
 }
 
-TimePoint Prober::get_probe_time(TimePoint now, const path::Path& path,
-                                 std::optional<Duration> idle_interval) const {
+[[gnu::flatten]] TimePoint Prober::get_probe_time(TimePoint now, const path::Path& path,
+                                                  std::optional<Duration> idle_interval) const {
   const TimePoint send_time = path.sender.get_latest_request_time();
   if (send_time < request_time_) {
     return now;
@@ -170,7 +163,7 @@ Duration Prober::get_regular_interval(TimePoint now, const path::Path& path,
                     kSparseInterval);
 }
 
-const path::Path& Prober::select_keepalive_path(TimePoint now) const {
+[[gnu::noinline]] const path::Path& Prober::select_keepalive_path(TimePoint now) const {
   return **std::ranges::min_element(paths_, {}, [now](const auto& path) {
     return std::tuple{path->get_liveness().has_failed(now),
                       path->properties.is_metered || path->is_disabled(),

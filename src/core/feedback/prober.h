@@ -13,7 +13,12 @@ class Prober {
   Prober(path::ConnectionContext& context, const path::Paths& paths)
       : context_(context), paths_(paths) {}
 
-  void handle_packet_received(TimePoint now, bool is_data);
+  void handle_packet_received(TimePoint now, bool is_data) {
+    unanswered_since_ = alarm_time_ = kNever;
+    if (is_data) {
+      latest_data_arrival_ = now;
+    }
+  }
   /// Notes a Data packet or probe on `path`, which the peer may take `delay` to acknowledge.
   void handle_ack_eliciting_sent(TimePoint now, const path::Path& path, Duration delay);
   void handle_path_closed(TimePoint now);

@@ -47,9 +47,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   }
 
   void prefetch_state(const ReceivedPacket& packet) override {
-    if (const auto view = wire::parse_packet(packet.bytes)) {
-      get_sessions().prefetch_state(view->header);
-    }
+    get_sessions().prefetch_state(packet.bytes);
   }
 
   void handle_timeout(TimePoint now) override {

@@ -76,7 +76,9 @@ class Membership {
   [[nodiscard]] std::uint64_t get_text_revision() const { return text_revision_; }
   [[nodiscard]] std::vector<Notice> take_notices() { return std::exchange(notices_, {}); }
   /// Prefetches what an endpoint reads at every input.
-  void prefetch_state() const { prefetch_members(revision_, notices_); }
+  void prefetch_state() const {
+    prefetch_members<&Membership::revision_, &Membership::notices_>(*this);
+  }
 
  private:
   /// The list of another file in which a key is retired.

@@ -19,19 +19,15 @@ void ArrivalLog::add_arrival(PacketNumber number, TimePoint arrival_time) {
   end_ = std::max(end_, number + 1);
 }
 
-void ArrivalLog::request_report(TimePoint now, Duration delay) {
-  // The log must not overflow before its report.
-  due_time_ = std::min(due_time_, ++request_count_ < kMaxArrivalAges * 3 / 4 ? now + delay : now);
-}
-
 wire::ArrivalAges ArrivalLog::make_ages(TimePoint now, PacketNumber greatest_received) const {
-  wire::ArrivalAges ages;
   const std::size_t count =
       has_unreported() ? std::min(greatest_received + 1 - first_unrepeated_, kMaxArrivalAges) : 0;
-  for (PacketNumber number = greatest_received; ages.size() < count; --number) {
+  wire::ArrivalAges ages(count, boost::container::default_init);
+  for (PacketNumber number = greatest_received; wire::ArrivalAgeTicks & age : ages) {
     const TimePoint time = number < end_ ? arrival_times_[number % kMaxArrivalAges] : kDistantPast;
-    ages.push_back(std::chrono::duration_cast<wire::ArrivalAgeTicks>(
-        std::clamp<Duration>(now - time, Duration::zero(), wire::kUnknownArrivalAge)));
+    age = std::chrono::duration_cast<wire::ArrivalAgeTicks>(
+        std::clamp<Duration>(now - time, Duration::zero(), wire::kUnknownArrivalAge));
+    --number;
   }
   return ages;
 }

@@ -13,7 +13,10 @@ class ArrivalLog {
  public:
   void add_arrival(PacketNumber number, TimePoint arrival_time);
   /// Asks for a report within `delay`, for one more packet.
-  void request_report(TimePoint now, Duration delay);
+  void request_report(TimePoint now, Duration delay) {
+    // The log must not overflow before its report.
+    limit_due_time(++request_count_ < wire::kMaxArrivalAges * 3 / 4 ? now + delay : now);
+  }
   void limit_due_time(TimePoint time) { due_time_ = std::min(due_time_, time); }
 
   /// Returns the ages of the packets up to `greatest_received`.

@@ -40,11 +40,12 @@ void DeliveryLedger::append_unsettled(std::uint64_t count) {
 }
 
 void DeliveryLedger::settle_range(SequenceNumber sequence, Disposition disposition) {
-  const auto indices = boost::irange(waiting_.size());
+  const auto indices = boost::irange(std::size_t{1}, waiting_.size());
   const std::size_t next_index = *std::partition_point(
       indices.begin(), indices.end(),
       [&](std::size_t index) { return waiting_[index].first_sequence <= sequence; });
-  assert(next_index > 0 && sequence < end_ && !waiting_[next_index - 1].disposition);
+  assert(waiting_.front().first_sequence <= sequence && sequence < end_ &&
+         !waiting_[next_index - 1].disposition);
   waiting_[next_index - 1].disposition = disposition;
   while (!waiting_.empty() && waiting_.front().disposition) {
     append_run(waiting_.pop_front());

@@ -3,11 +3,6 @@
 namespace mpdgram::receive {
 namespace {
 
-/// A path has failed once it is silent for this long, and for kStallMargin longer than any stall of
-/// the last kStallMemory.
-constexpr Duration kMinSilence = 55ms;
-constexpr Duration kStallMargin = 20ms;
-constexpr Duration kStallMemory = 60s;
 /// The datagrams of a longer stall expire, so it is no reason to wait.
 constexpr Duration kMaxStall = 110ms;
 /// Silence shortens a wait by at most this, so that long lifetimes outlast long stalls.
@@ -17,13 +12,8 @@ constexpr Duration kRetransmissionDelay = 8ms;
 
 }  // namespace
 
-void LossTimer::handle_arrival(PathSlot slot, const estimation::Arrival& arrival, Duration rise,
-                               Duration step) {
-  // The first packet after a stall has no rise if the stall passes for its transmission time.
-  rise = std::max(rise, step);
-  if (rise <= kMinSilence - kStallMargin) [[likely]] {
-    return;
-  }
+void LossTimer::record_stall(PathSlot slot, const estimation::Arrival& arrival, Duration rise,
+                             Duration step) {
   resume_time_ = std::max(resume_time_, arrival.send_time + rise);
   Stall& longest = longest_stalls_[slot];
   if (step < kMaxStall && (step > longest.duration || arrival.time > longest.time + kStallMemory)) {

@@ -14,7 +14,12 @@ class LossTimer {
   /// `rise` is the result of ArrivalMeter::handle_arrival, and `step` the increase of the delay
   /// since the previous packet on `slot`.
   void handle_arrival(PathSlot slot, const estimation::Arrival& arrival, Duration rise,
-                      Duration step);
+                      Duration step) {
+    // The first packet after a stall has no rise if the stall passes for its transmission time.
+    if (rise = std::max(rise, step); rise > kMinSilence - kStallMargin) [[unlikely]] {
+      record_stall(slot, arrival, rise, step);
+    }
+  }
   void handle_path_closed(PathSlot slot);
 
   /// Returns when `missing` is lost unless another packet arrives, or kNever. A silent path counts
@@ -23,12 +28,20 @@ class LossTimer {
                                             bool uses_silence) const;
 
  private:
+  /// A path has failed once it is silent for this long, and for kStallMargin longer than any stall
+  /// of the last kStallMemory.
+  static constexpr Duration kMinSilence = 55ms;
+  static constexpr Duration kStallMargin = 20ms;
+  static constexpr Duration kStallMemory = 60s;
+
   /// A step up in a path's delay, such as a handover causes.
   struct Stall {
     Duration duration{};
     TimePoint time = kDistantPast;
   };
 
+  void record_stall(PathSlot slot, const estimation::Arrival& arrival, Duration rise,
+                    Duration step);
   [[nodiscard]] TimePoint compute_path_loss_time(const path::Path& path,
                                                  const reorder::MissingDatagram& missing,
                                                  bool uses_silence) const;

@@ -50,6 +50,8 @@ class Reassembler {
   /// Frees the incomplete messages with a deadline before `now`.
   void discard_expired(TimePoint now);
 
+  [[nodiscard]] bool is_empty() const { return messages_.empty(); }
+  void prefetch_state() const { prefetch_object(messages_); }
   [[nodiscard]] TimePoint get_next_timeout() const {
     return by_deadline_.empty() ? kNever : by_deadline_.begin()->first + Duration{1};
   }
@@ -75,9 +77,9 @@ class Reassembler {
   void set_memory_size(Message& message, std::size_t size);
   void discard_message(MessageNumber number);
 
+  std::map<MessageNumber, Message> messages_;
   std::set<std::pair<SequenceNumber, MessageNumber>> by_sequence_;
   std::set<std::pair<TimePoint, MessageNumber>> by_deadline_;  ///< The incomplete messages.
-  std::map<MessageNumber, Message> messages_;
   PayloadPool& pool_;
   std::size_t& endpoint_size_;
   std::size_t size_ = 0;

@@ -30,24 +30,31 @@ Receiver::Receiver(path::ConnectionContext& context, const path::Paths& paths,
       buffer_(reorder::get_policy(context.config.policy.reorder)),
       loss_timer_(paths) {}
 
-void Receiver::handle_datagram(TimePoint now, const path::IncomingPacket& packet,
-                               const wire::DatagramOption& option, estimation::PeerTime send_time,
-                               Duration reorder_tolerance) {
+[[gnu::flatten]] void Receiver::handle_datagram(TimePoint now, const path::IncomingPacket& packet,
+                                                const wire::DatagramOption& option,
+                                                estimation::PeerTime send_time,
+                                                Duration reorder_tolerance) {
   // A false deadline or lifetime cannot keep a datagram buffered for longer than kMaxLifetime.
   const Duration lifetime = std::min(option.lifetime, kMaxLifetime);
   const TimePoint deadline = std::min(path::expand_timestamp(option.deadline, now), now + lifetime);
   const SequenceNumber sequence =
       expand_sequence<48>(*packet.datagram_sequence, buffer_.get_next_sequence());
-  const auto drop_reason = store_payload(
-      now, sequence, packet.payload, option.fragment,
-      {.deadline = deadline,
-       .lifetime = lifetime,
-       .channel = option.channel,
-       .priority = option.priority,
-       .starts_batch = option.starts_batch,
-       .ends_batch = option.ends_batch,
-       .has_relay_header = option.has_relay_header},
-      {packet.slot, reorder_tolerance, option.predecessor_slots, send_time.time_since_epoch()});
+  reorder::BufferedDatagram datagram{
+      .payload =
+          option.fragment ? nullptr : context_.endpoint.payload_pool.copy_payload(packet.payload),
+      .deadline = deadline,
+      .lifetime = lifetime,
+      .channel = option.channel,
+      .priority = option.priority,
+      .starts_batch = option.starts_batch,
+      .ends_batch = option.ends_batch,
+      .has_relay_header = option.has_relay_header};
+  const reorder::PathHints hints{packet.slot, reorder_tolerance, option.predecessor_slots,
+                                 send_time.time_since_epoch()};
+  const auto drop_reason = option.fragment
+                               ? store_fragment(now, sequence, packet.payload, *option.fragment,
+                                                std::move(datagram), hints)
+                               : buffer_.insert_datagram(now, sequence, std::move(datagram), hints);
   if (drop_reason) {
     count_drops(*drop_reason, 1);
   } else if (is_overloaded_ || relay_delay_ > 0s) {
@@ -65,31 +72,25 @@ TimePoint Receiver::compute_wait_end(TimePoint now, TimePoint deadline) const {
              : std::min(relay_end, deadline - relay_delay_ - timer_margin);
 }
 
-std::optional<DropReason> Receiver::store_payload(TimePoint now, SequenceNumber sequence,
-                                                  Payload payload,
-                                                  const std::optional<wire::Fragment>& fragment,
-                                                  reorder::BufferedDatagram datagram,
-                                                  const reorder::PathHints& hints) {
-  if (!fragment) [[likely]] {
-    datagram.payload = context_.endpoint.payload_pool.copy_payload(payload);
-    return buffer_.insert_datagram(now, sequence, std::move(datagram), hints);
-  }
-  if (fragment->message_size > kMaxMessageSize && datagram.channel != kReservedChannel &&
+[[gnu::noinline]] std::optional<DropReason> Receiver::store_fragment(
+    TimePoint now, SequenceNumber sequence, Payload payload, const wire::Fragment& fragment,
+    reorder::BufferedDatagram&& datagram, const reorder::PathHints& hints) {
+  if (fragment.message_size > kMaxMessageSize && datagram.channel != kReservedChannel &&
       !datagram.has_relay_header) {
     return DropReason::malformed;
   }
-  const bool is_last = fragment->offset + payload.size() == fragment->message_size;
+  const bool is_last = fragment.offset + payload.size() == fragment.message_size;
   if (!is_last) {
     buffer_.record_progress(now, sequence, hints);
     if (now > datagram.deadline || is_stopped_) {
       return is_stopped_ ? DropReason::after_gap : DropReason::expired;
     }
   } else if (const auto drop_reason = buffer_.record_last_fragment(now, sequence, datagram.deadline,
-                                                                   hints, fragment->slots)) {
+                                                                   hints, fragment.slots)) {
     return drop_reason;
   }
   auto message = reassembler_.add_fragment(
-      *fragment, payload, is_last ? std::optional{sequence} : std::nullopt, datagram.deadline);
+      fragment, payload, is_last ? std::optional{sequence} : std::nullopt, datagram.deadline);
   if (!message.sequence || (!message.payload && !message.drop_reason)) {
     return message.drop_reason;
   }
@@ -122,7 +123,7 @@ void Receiver::handle_timeout(TimePoint now) {
   }
 }
 
-TimePoint Receiver::get_next_timeout() const {
+TimePoint Receiver::get_wait_timeout() const {
   const auto awaited = buffer_.find_awaited();
   return std::min({buffer_.get_next_timeout(), reassembler_.get_next_timeout(),
                    awaited ? std::max(compute_loss_time(*awaited), loss_check_time_) : kNever});
@@ -132,19 +133,35 @@ TimePoint Receiver::compute_loss_time(const reorder::MissingDatagram& missing) c
   return loss_timer_.compute_loss_time(missing, path::is_driven(context_.config.policy.weight));
 }
 
-std::optional<Datagram> Receiver::receive(TimePoint now) {
-  auto datagram = take_datagram(now);
-  for (; datagram && datagram->channel == kReservedChannel; datagram = take_datagram(now)) {
-    settle_datagram(datagram->sequence, Disposition::unread);
-    context_.emit_event(Gap{datagram->sequence, 1});
+[[gnu::flatten]] std::optional<Datagram> Receiver::receive(TimePoint now) {
+  auto datagram = pop_datagram(now);
+  if (datagram && datagram->channel == kReservedChannel) [[unlikely]] {
+    skip_reserved_datagrams(now, datagram);
   }
   if (datagram) {
-    settle_datagram(datagram->sequence, Disposition::delivered);
+    ledger_.append_range(1, true);
+    count_disposition(Disposition::delivered, context_.counters);
   }
   return datagram;
 }
 
-void Receiver::settle_datagram(SequenceNumber sequence, Disposition disposition) {
+[[gnu::noinline]] void Receiver::skip_reserved_datagrams(TimePoint now,
+                                                         std::optional<Datagram>& datagram) {
+  for (; datagram && datagram->channel == kReservedChannel; datagram = pop_datagram(now)) {
+    ledger_.append_range(1, false);
+    context_.emit_event(Gap{datagram->sequence, 1});
+  }
+}
+
+[[gnu::flatten]] std::optional<Datagram> Receiver::take_datagram(TimePoint now) {
+  auto datagram = pop_datagram(now);
+  if (datagram) {
+    ledger_.append_unsettled(1);
+  }
+  return datagram;
+}
+
+[[gnu::flatten]] void Receiver::settle_datagram(SequenceNumber sequence, Disposition disposition) {
   Disposition logged_disposition = disposition;
   if (disposition == Disposition::relayed) {
     logged_disposition = Disposition::unknown;
@@ -155,18 +172,20 @@ void Receiver::settle_datagram(SequenceNumber sequence, Disposition disposition)
   count_disposition(disposition, context_.counters);
 }
 
-std::optional<Datagram> Receiver::take_datagram(TimePoint now) {
+std::optional<Datagram> Receiver::pop_datagram(TimePoint now) {
   const std::uint64_t previous_expired_count = buffer_.get_expired_count();
   auto datagram = buffer_.pop_datagram(now);
-  count_drops(DropReason::expired, buffer_.get_expired_count() - previous_expired_count);
+  if (buffer_.get_expired_count() != previous_expired_count) [[unlikely]] {
+    count_drops(DropReason::expired, buffer_.get_expired_count() - previous_expired_count);
+  }
   if (!datagram) {
     report_gap_until(buffer_.get_next_sequence());
     return std::nullopt;
   }
   const SequenceNumber sequence = buffer_.get_next_sequence() - 1;
-  report_gap_until(sequence);
-  gaps_.add_delivery(sequence);
-  ledger_.append_unsettled(1);
+  if (sequence != ledger_.get_end() || !reassembler_.is_empty()) [[unlikely]] {
+    report_gap_until(sequence);
+  }
   context_.endpoint.delivered_payload = std::move(datagram->payload);
   Payload payload = context_.endpoint.delivered_payload->get_payload();
   if (datagram->has_relay_header && !payload.empty()) {
@@ -188,27 +207,27 @@ std::optional<Datagram> Receiver::take_datagram(TimePoint now) {
                   .ends_batch = datagram->ends_batch};
 }
 
-void Receiver::stop_receiving() {
+[[gnu::noinline]] void Receiver::stop_receiving() {
   is_stopped_ = true;
-  discard_if_stopped();
+  buffer_.discard_all();
+  reassembler_.discard_expired(kNever);
+  report_gap_until(buffer_.get_next_sequence());
 }
 
 void Receiver::discard_if_stopped() {
-  if (is_stopped_) {
-    buffer_.discard_all();
-    reassembler_.discard_expired(kNever);
-    report_gap_until(buffer_.get_next_sequence());
+  if (is_stopped_) [[unlikely]] {
+    stop_receiving();
   }
 }
 
-void Receiver::report_gap_until(SequenceNumber end) {
+[[gnu::noinline]] void Receiver::report_gap_until(SequenceNumber end) {
   reassembler_.discard_before(buffer_.get_next_sequence());
-  gaps_.skip_to(end);
-  if (const auto gap = gaps_.pop_gap()) {
-    ledger_.append_range(gap->count, false);
-    context_.counters.missed += gap->count;
-    gap_count_ += gap->count;
-    context_.emit_event(*gap);
+  if (end > ledger_.get_end()) {
+    const Gap gap{ledger_.get_end(), end - ledger_.get_end()};
+    ledger_.append_range(gap.count, false);
+    context_.counters.missed += gap.count;
+    gap_count_ += gap.count;
+    context_.emit_event(gap);
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/gap_accumulator.h"
 #include "core/path/connection_context.h"
 #include "core/path/packets.h"
 #include "core/receive/delivery_ledger.h"
@@ -40,19 +39,32 @@ class Receiver {
   void stop_receiving();
 
   [[nodiscard]] bool is_readable() const { return buffer_.is_readable(); }
-  [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return buffer_.is_waiting() || !reassembler_.is_empty() ? get_wait_timeout() : kNever;
+  }
 
   /// Returns how many datagrams were lost or late, without those that were taken and then dropped.
   [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
   [[nodiscard]] const reorder::ReorderBuffer& get_buffer() const { return buffer_; }
+  void prefetch_own_state() const {
+    prefetch_members<&Receiver::gap_count_, &Receiver::buffer_>(*this);
+    reassembler_.prefetch_state();
+  }
   void prefetch_state() const { buffer_.prefetch_state(); }
 
  private:
-  /// Buffers `payload`, which is all or a `fragment` of `datagram`, or returns why it was dropped.
-  std::optional<DropReason> store_payload(TimePoint now, SequenceNumber sequence, Payload payload,
-                                          const std::optional<wire::Fragment>& fragment,
-                                          reorder::BufferedDatagram datagram,
-                                          const reorder::PathHints& hints);
+  /// Buffers `payload`, which is a `fragment` of `datagram`, or returns why it was dropped.
+  std::optional<DropReason> store_fragment(TimePoint now, SequenceNumber sequence, Payload payload,
+                                           const wire::Fragment& fragment,
+                                           reorder::BufferedDatagram&& datagram,
+                                           const reorder::PathHints& hints);
+  /// Returns the next datagram, which the caller must append to the ledger, after reporting the gap
+  /// before it.
+  [[nodiscard]] std::optional<Datagram> pop_datagram(TimePoint now);
+  /// Turns `datagram` and its successors on kReservedChannel into gaps, and sets it to the next
+  /// one.
+  void skip_reserved_datagrams(TimePoint now, std::optional<Datagram>& datagram);
+  [[nodiscard]] TimePoint get_wait_timeout() const;
   /// Returns when the wait for the predecessors of a datagram with `deadline` ends at the latest.
   [[nodiscard]] TimePoint compute_wait_end(TimePoint now, TimePoint deadline) const;
   [[nodiscard]] TimePoint compute_loss_time(const reorder::MissingDatagram& missing) const;
@@ -62,17 +74,16 @@ class Receiver {
   void discard_if_stopped();
   void count_drops(DropReason reason, std::uint64_t count);
 
+  std::uint64_t gap_count_ = 0;
   path::ConnectionContext& context_;
   DeliveryLedger& ledger_;
-  GapAccumulator gaps_{ledger_.get_end()};
-  std::uint64_t gap_count_ = 0;
   Duration relay_delay_{};
   bool is_stopped_ = false;
   bool is_overloaded_ = false;
   TimePoint loss_check_time_ = kDistantPast;  ///< The earliest next use of `loss_timer_`.
   reorder::ReorderBuffer buffer_;
-  LossTimer loss_timer_;
   Reassembler reassembler_{context_.endpoint.payload_pool, context_.endpoint.reassembly_size};
+  LossTimer loss_timer_;
 };
 
 }  // namespace mpdgram::receive

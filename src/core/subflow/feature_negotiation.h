@@ -7,6 +7,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "base/prefetch.h"
 #include "core/wire/options.h"
 #include "mpdgram/policy.h"
 
@@ -41,6 +42,7 @@ class FeatureNegotiation {
   /// Returns true if the latest options had a Change to answer.
   [[nodiscard]] bool has_confirms() const { return !confirms_.empty(); }
   [[nodiscard]] std::uint64_t get_peer_sequence_window() const { return peer_sequence_window_; }
+  void prefetch_state() const { prefetch_object(peer_sequence_window_); }
 
  private:
   static constexpr std::size_t kMaxValueSize = 6;

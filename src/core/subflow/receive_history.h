@@ -53,8 +53,8 @@ class ReceiveHistory {
     return std::uint64_t{1} << number % kWordBits;
   }
 
-  std::array<std::uint64_t, kWordCount> words_{};
   PacketNumber greatest_;
+  std::array<std::uint64_t, kWordCount> words_{};
 };
 
 }  // namespace mpdgram::subflow

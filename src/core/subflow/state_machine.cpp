@@ -10,17 +10,13 @@ using wire::PacketType;
 /// Limits the Syncs that invalid packets cause to 8 per second (RFC 4340 section 7.5.4).
 constexpr Duration kSyncInterval = std::chrono::milliseconds{125};
 
-bool is_request_or_response(PacketType type) {
-  return type == PacketType::request || type == PacketType::response;
-}
-
 }  // namespace
 
 StateMachine::StateMachine(State state, const SequenceState& sequence, FeatureNegotiation features)
-    : state_(state),
+    : features_(std::move(features)),
+      state_(state),
       is_robot_(state != State::respond),
-      sequence_(sequence),
-      features_(std::move(features)) {}
+      sequence_(sequence) {}
 
 StateMachine StateMachine::start_request(PacketNumber initial_number,
                                          const FeatureNegotiation& features,
@@ -46,23 +42,6 @@ StateMachine StateMachine::start_part_open(Duration handshake_rtt, const Sequenc
   return machine;
 }
 
-bool StateMachine::accept_packet(TimePoint now, const NumberedPacket& packet) {
-  if (state_ == State::closed) {
-    return false;
-  }
-  if (state_ == State::request) {
-    return accept_response(packet);
-  }
-  if (!sequence_.is_sequence_valid(packet, features_.get_peer_sequence_window()) ||
-      is_unexpected(packet)) {
-    queue_sync(now, packet);
-    return false;
-  }
-  sequence_.record_packet(packet);
-  // A delayed Request or Response has no effect once the handshake is complete.
-  return state_ < State::open || !is_request_or_response(packet.type);
-}
-
 bool StateMachine::accept_response(const NumberedPacket& packet) {
   if ((packet.type != PacketType::response && packet.type != PacketType::reset) ||
       !sequence_.is_acknowledgement_valid(packet.acknowledgement_number)) {
@@ -71,15 +50,6 @@ bool StateMachine::accept_response(const NumberedPacket& packet) {
   }
   sequence_.start_receiving(packet.number);
   return true;
-}
-
-bool StateMachine::is_unexpected(const NumberedPacket& packet) const {
-  if (is_request_or_response(packet.type)) {
-    return is_robot_ == (packet.type == PacketType::request) ||
-           (state_ >= State::open && packet.number >= opening_number_);
-  }
-  return (packet.type == PacketType::close_request && !is_robot_) ||
-         (packet.type == PacketType::data && state_ == State::respond);
 }
 
 void StateMachine::handle_features(const NumberedPacket& packet,

@@ -55,7 +55,22 @@ class StateMachine {
 
   /// Checks the validity windows and the type of `packet`, and records it as received. If it
   /// returns false, the packet must not be processed; the required reply is queued.
-  [[nodiscard]] bool accept_packet(TimePoint now, const NumberedPacket& packet);
+  [[nodiscard]] bool accept_packet(TimePoint now, const NumberedPacket& packet) {
+    if (state_ == State::closed) {
+      return false;
+    }
+    if (state_ == State::request) [[unlikely]] {
+      return accept_response(packet);
+    }
+    if (!sequence_.is_sequence_valid(packet, features_.get_peer_sequence_window()) ||
+        is_unexpected(packet)) [[unlikely]] {
+      queue_sync(now, packet);
+      return false;
+    }
+    sequence_.record_packet(packet);
+    // A delayed Request or Response has no effect once the handshake is complete.
+    return state_ < State::open || !is_request_or_response(packet.type);
+  }
   /// Processes the feature options among `options`. A failed negotiation resets the subflow.
   void handle_features(const NumberedPacket& packet, std::span<const std::byte> options);
   /// Makes the transition that `packet` causes. The SyncAck for a Sync echoes `challenge_token`.
@@ -88,7 +103,10 @@ class StateMachine {
   [[nodiscard]] const SequenceState& get_sequence() const { return sequence_; }
   [[nodiscard]] const FeatureNegotiation& get_features() const { return features_; }
   /// Prefetches what accept_packet needs on an open subflow.
-  void prefetch_state() const { prefetch_members(state_, features_); }
+  void prefetch_state() const {
+    features_.prefetch_state();
+    prefetch_members<&StateMachine::state_, &StateMachine::sequence_>(*this);
+  }
 
  private:
   static constexpr std::size_t kMaxQueuedPackets = 6;
@@ -97,16 +115,27 @@ class StateMachine {
   StateMachine(State state, const SequenceState& sequence, FeatureNegotiation features);
 
   bool accept_response(const NumberedPacket& packet);
-  [[nodiscard]] bool is_unexpected(const NumberedPacket& packet) const;
+  [[nodiscard]] static bool is_request_or_response(wire::PacketType type) {
+    return type == wire::PacketType::request || type == wire::PacketType::response;
+  }
+  [[nodiscard]] bool is_unexpected(const NumberedPacket& packet) const {
+    using enum wire::PacketType;
+    if (is_request_or_response(packet.type)) {
+      return is_robot_ == (packet.type == request) ||
+             (state_ >= State::open && packet.number >= opening_number_);
+    }
+    return (packet.type == close_request && !is_robot_) ||
+           (packet.type == data && state_ == State::respond);
+  }
   void advance_handshake(TimePoint now, const NumberedPacket& packet);
   void queue_sync(TimePoint now, const NumberedPacket& packet);
   void queue_packet(const ControlPacket& packet);
   [[nodiscard]] wire::PacketType get_retransmitted_type() const;
 
+  FeatureNegotiation features_;
   State state_;
   bool is_robot_;
   SequenceState sequence_;
-  FeatureNegotiation features_;
   /// OSR: the sequence number of the packet that opened the subflow.
   PacketNumber opening_number_ = 0;
   /// FGSR + 1: feature options on a packet with a lower sequence number are outdated.

@@ -8,12 +8,12 @@ namespace mpdgram::subflow {
 
 Subflow::Subflow(const SubflowIdentity& subflow_identity, const crypto::ConnectionSecret& secret,
                  StateMachine state_machine, const Route& route, TimePoint mtu_probe_time)
-    : send_key(secret, subflow_identity.number, to_role(subflow_identity.is_robot)),
-      receive_key(secret, subflow_identity.number, to_role(!subflow_identity.is_robot)),
-      identity(subflow_identity),
-      routes({.route = route}),
+    : mtu(mtu_probe_time, to_packet_size(kMaxMtu, route.remote)),
       machine(std::move(state_machine)),
-      mtu(mtu_probe_time, to_packet_size(kMaxMtu, route.remote)) {}
+      send_key(secret, subflow_identity.number, to_role(subflow_identity.is_robot)),
+      receive_key(secret, subflow_identity.number, to_role(!subflow_identity.is_robot)),
+      routes({.route = route}),
+      identity(subflow_identity) {}
 
 PacketBuilder::PacketBuilder(Subflow& subflow, const ControlPacket& packet,
                              std::span<std::byte> buffer)

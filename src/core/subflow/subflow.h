@@ -48,14 +48,15 @@ struct Subflow {
   Subflow(const SubflowIdentity& subflow_identity, const crypto::ConnectionSecret& secret,
           StateMachine state_machine, const Route& route, TimePoint mtu_probe_time);
 
+  MtuProber mtu;
+  StateMachine machine;
   crypto::PacketKey send_key;
+  // Each received packet needs the members below, which are prefetched together.
   crypto::PacketKey receive_key;
+  RouteValidator routes;
   SubflowIdentity identity;
   TrafficCounter sent;
   TrafficCounter received;
-  RouteValidator routes;
-  StateMachine machine;
-  MtuProber mtu;
 };
 
 /// Builds the next packet of a subflow in a buffer of at least kMaxPacketSize bytes.

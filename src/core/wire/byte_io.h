@@ -9,6 +9,9 @@
 #include <cstdint>
 #include <span>
 
+#include <boost/endian/conversion.hpp>
+#include <boost/integer.hpp>
+
 namespace mpdgram::wire {
 
 /// A varint is unsigned LEB128: 7 bits per byte, least significant first. The high bit is set in
@@ -17,13 +20,42 @@ namespace mpdgram::wire {
   return (static_cast<std::size_t>(std::bit_width(value | 1U)) + 6) / 7;
 }
 
+/// Returns the field of `Size` bytes at `offset`, which the caller has checked to be in `bytes`.
+template <typename Integer, std::size_t Size = sizeof(Integer)>
+[[nodiscard]] Integer load_field(std::span<const std::byte> bytes, std::size_t offset) {
+  if constexpr (std::has_single_bit(Size)) {
+    using Word = typename boost::uint_t<8 * Size>::exact;
+    return static_cast<Integer>(boost::endian::endian_load<Word, Size, boost::endian::order::big>(
+        reinterpret_cast<const unsigned char*>(bytes.data() + offset)));
+  } else {  // Boost would copy such a field through the stack.
+    constexpr std::size_t kHeadSize = std::bit_floor(Size);
+    return static_cast<Integer>(
+        load_field<std::uint64_t, kHeadSize>(bytes, offset) << 8 * (Size - kHeadSize) |
+        load_field<std::uint64_t, Size - kHeadSize>(bytes, offset + kHeadSize));
+  }
+}
+
+/// Reverses load_field, for the low `Size` bytes of `value`.
+template <std::size_t Size>
+void store_field(std::span<std::byte> bytes, std::size_t offset, std::uint64_t value) {
+  if constexpr (std::has_single_bit(Size)) {
+    using Word = typename boost::uint_t<8 * Size>::exact;
+    boost::endian::endian_store<Word, Size, boost::endian::order::big>(
+        reinterpret_cast<unsigned char*>(bytes.data() + offset), static_cast<Word>(value));
+  } else {
+    constexpr std::size_t kHeadSize = std::bit_floor(Size);
+    store_field<kHeadSize>(bytes, offset, value >> 8 * (Size - kHeadSize));
+    store_field<Size - kHeadSize>(bytes, offset + kHeadSize, value);
+  }
+}
+
 class ByteReader {
  public:
   explicit ByteReader(std::span<const std::byte> bytes) : bytes_(bytes) {}
 
   /// Returns the next `size` bytes, or an empty span if fewer remain.
   std::span<const std::byte> read_bytes(std::size_t size) {
-    if (size > bytes_.size()) {
+    if (size > bytes_.size()) [[unlikely]] {
       has_failed_ = true;
       bytes_ = {};
       return {};
@@ -35,11 +67,8 @@ class ByteReader {
 
   template <typename Integer, std::size_t Size = sizeof(Integer)>
   Integer read_integer() {
-    std::uint64_t value = 0;
-    for (const std::byte byte : read_bytes(Size)) {
-      value = value << 8U | std::to_integer<std::uint64_t>(byte);
-    }
-    return static_cast<Integer>(value);
+    const auto field = read_bytes(Size);
+    return field.empty() ? Integer{} : load_field<Integer, Size>(field, 0);
   }
 
   /// Fails if the value exceeds 64 bits.
@@ -75,7 +104,7 @@ class ByteWriter {
 
   /// Returns the next `size` bytes for the caller to fill, or an empty span if fewer remain.
   std::span<std::byte> reserve_bytes(std::size_t size) {
-    if (size > buffer_.size() - size_) {
+    if (size > buffer_.size() - size_) [[unlikely]] {
       has_failed_ = true;
       return {};
     }
@@ -91,10 +120,8 @@ class ByteWriter {
   /// Writes the low `Size` bytes of `value`.
   template <std::size_t Size>
   void write_integer(std::uint64_t value) {
-    std::size_t shift = 8 * Size;
-    for (std::byte& byte : reserve_bytes(Size)) {
-      shift -= 8;
-      byte = static_cast<std::byte>(value >> shift);
+    if (const auto field = reserve_bytes(Size); !field.empty()) {
+      store_field<Size>(field, 0, value);
     }
   }
 

@@ -20,11 +20,11 @@ enum class OptionType : std::uint8_t {
   change_r = 34,
   confirm_r = 35,
   init_cookie = 36,
-  multipath = 46,     ///< See multipath_options.h.
-  connection = 120,   ///< The connection identifier.
-  reset_token = 124,  ///< Authenticates a stateless Reset.
-  control = 125,      ///< See control_options.h.
-  handshake = 126,    ///< Belongs to the first Request and its answer.
+  multipath = 46,                      ///< See multipath_options.h.
+  connection = kConnectionOptionType,  ///< The connection identifier.
+  reset_token = 124,                   ///< Authenticates a stateless Reset.
+  control = 125,                       ///< See control_options.h.
+  handshake = 126,                     ///< Belongs to the first Request and its answer.
 };
 
 /// Options with a lower type are one byte long.

@@ -61,6 +61,7 @@ inline constexpr unsigned kSequenceBits = 48;
 inline constexpr std::uint64_t kSequenceMask = (std::uint64_t{1} << kSequenceBits) - 1;
 /// The limit of the Data Offset field, in bytes.
 inline constexpr std::size_t kMaxHeaderSize = 1020;
+inline constexpr std::uint8_t kConnectionOptionType = 120;
 inline constexpr std::size_t kConnectionOptionSize = 10;
 
 struct PacketHeader {
@@ -92,6 +93,10 @@ struct PacketView {
   return type == PacketType::data || type == PacketType::data_ack;
 }
 
+[[nodiscard]] constexpr bool has_service_code(PacketType type) {
+  return type == PacketType::request || type == PacketType::response;
+}
+
 /// Returns the offset of the first option in a packet of `type`.
 [[nodiscard]] constexpr std::size_t get_fixed_header_size(PacketType type) {
   switch (type) {
@@ -107,8 +112,18 @@ struct PacketView {
   }
 }
 
+inline constexpr std::size_t kSourcePortOffset = 0;
+inline constexpr std::size_t kDestinationPortOffset = 2;
+inline constexpr std::size_t kDataOffsetOffset = 4;
+inline constexpr std::size_t kSequenceNumberOffset = 10;
+inline constexpr std::size_t kAcknowledgementNumberOffset = 18;
+inline constexpr std::size_t kWordSize = 4;
 /// The offset of the byte that holds `type * 2 + 1`.
 inline constexpr std::size_t kPacketTypeOffset = 8;
+
+[[nodiscard]] constexpr PacketType decode_packet_type(unsigned type_byte) {
+  return static_cast<PacketType>(type_byte >> 1U & 0x0FU);
+}
 
 /// Returns the offset of the connection identifier's first (most significant) byte, which steers
 /// a packet of `type` to a gateway worker.
@@ -116,9 +131,64 @@ inline constexpr std::size_t kPacketTypeOffset = 8;
   return get_fixed_header_size(type) + 2;
 }
 
+/// The fields that locate the state of a packet's connection and subflow.
+struct PacketAddress {
+  PacketType type = PacketType::data;
+  std::uint16_t source_port = 0;
+  ConnectionId connection_id{};
+};
+
+/// Validates nothing, and so suits only a prefetch. Returns zeros if `bytes` is truncated.
+[[nodiscard]] inline PacketAddress peek_address(std::span<const std::byte> bytes) {
+  if (bytes.size() < get_fixed_header_size(PacketType::reset) + kConnectionOptionSize) {
+    return {};
+  }
+  const PacketType type = decode_packet_type(load_field<std::uint8_t>(bytes, kPacketTypeOffset));
+  return {type, load_field<std::uint16_t>(bytes, kSourcePortOffset),
+          load_field<ConnectionId>(bytes, get_steering_byte_offset(type))};
+}
+
 /// Returns nothing if `bytes` is truncated, has a reserved type, short sequence numbers or an
 /// invalid Data Offset, or does not start its options with the connection option.
-[[nodiscard]] std::optional<PacketView> parse_packet(std::span<const std::byte> bytes);
+[[nodiscard]] inline std::optional<PacketView> parse_packet(std::span<const std::byte> bytes) {
+  std::optional<PacketView> view;  // Each path returns it, so it is never copied.
+  if (bytes.size() <= kPacketTypeOffset) {
+    return view;
+  }
+  const unsigned type_byte = load_field<std::uint8_t>(bytes, kPacketTypeOffset);
+  const auto type = decode_packet_type(type_byte);
+  const std::size_t fixed_size = get_fixed_header_size(type);
+  const std::size_t options_offset = fixed_size + kConnectionOptionSize;
+  const std::size_t header_size = kWordSize * load_field<std::uint8_t>(bytes, kDataOffsetOffset);
+  if ((type_byte & 1U) == 0 || type > PacketType::sync_ack || header_size < options_offset ||
+      header_size > bytes.size() || bytes[fixed_size] != std::byte{kConnectionOptionType} ||
+      bytes[fixed_size + 1] != std::byte{kConnectionOptionSize}) {
+    return view;
+  }
+
+  PacketHeader& header = view.emplace().header;
+  header.type = type;
+  header.source_port = load_field<std::uint16_t>(bytes, kSourcePortOffset);
+  header.destination_port = load_field<std::uint16_t>(bytes, kDestinationPortOffset);
+  header.connection_id = load_field<ConnectionId>(bytes, get_steering_byte_offset(type));
+  header.sequence_number = load_field<std::uint64_t, 6>(bytes, kSequenceNumberOffset);
+  if (has_acknowledgement(type)) {
+    header.acknowledgement_number =
+        load_field<std::uint64_t, 6>(bytes, kAcknowledgementNumberOffset);
+  }
+  std::size_t offset = fixed_size - kWordSize;
+  if (has_service_code(type)) {
+    header.service_code = load_field<std::uint32_t>(bytes, offset);
+  } else if (type == PacketType::reset) {
+    header.reset.code = static_cast<ResetCode>(bytes[offset]);
+    for (std::uint8_t& value : header.reset.data) {
+      value = load_field<std::uint8_t>(bytes, ++offset);
+    }
+  }
+  view->header_size = header_size;
+  view->options = bytes.subspan(options_offset, header_size - options_offset);
+  return view;
+}
 
 /// Writes the fixed fields and the connection option to the empty `writer`. Options may follow.
 void begin_header(const PacketHeader& header, ByteWriter& writer);

@@ -7,11 +7,10 @@ namespace {
 
 /// The deadlines of the waiting datagrams end a longer wait anyway.
 constexpr Duration kMaxReorderTolerance = kDefaultLifetime;
-constexpr Duration kReorderToleranceTimeout = 30s;
 
 }  // namespace
 
-std::optional<Duration> ArrivalMeter::handle_arrival(const Arrival& arrival) {
+[[gnu::flatten]] std::optional<Duration> ArrivalMeter::handle_arrival(const Arrival& arrival) {
   const Duration delay = arrival.get_delay();
   if (has_arrivals() && arrival.number < latest_.number) {
     raise_reorder_tolerance(arrival.time, (delay - latest_.get_delay()) * 5 / 4);
@@ -33,9 +32,11 @@ std::optional<Duration> ArrivalMeter::handle_arrival(const Arrival& arrival) {
     return std::nullopt;  // The queue that one burst builds by itself is no property of the path.
   }
   delay_.add_sample(delay);
-  const auto bytes = static_cast<double>(std::exchange(unsampled_bytes_, 0));
-  queue_signature_.add_sample(arrival.time, delay - base_delay_.get_value(),
-                              scale_duration(1s, bytes / link_.get_rate(arrival.time)));
+  Duration busy_time = arrival.size > 0 ? link_.get_link_time() : 0s;
+  if (const std::size_t bytes = std::exchange(unsampled_bytes_, 0); bytes != arrival.size) {
+    busy_time = scale_duration(1s, static_cast<double>(bytes) / link_.get_rate(arrival.time));
+  }
+  queue_signature_.add_sample(arrival.time, delay - base_delay_.get_value(), busy_time);
   settled_delay_.add_sample(arrival.time, delay);
   return delay - settled_delay_.get_value();
 }
@@ -43,10 +44,6 @@ std::optional<Duration> ArrivalMeter::handle_arrival(const Arrival& arrival) {
 void ArrivalMeter::raise_reorder_tolerance(TimePoint now, Duration tolerance) {
   reorder_tolerance_ = std::clamp(tolerance, get_reorder_tolerance(now), kMaxReorderTolerance);
   reorder_time_ = now;
-}
-
-Duration ArrivalMeter::get_reorder_tolerance(TimePoint now) const {
-  return now - reorder_time_ < kReorderToleranceTimeout ? reorder_tolerance_ : Duration::zero();
 }
 
 }  // namespace mpdgram::estimation

@@ -16,7 +16,7 @@ class WindowedMinimum {
   explicit WindowedMinimum(Duration bucket_width) : bucket_width_(bucket_width) {}
 
   void add_sample(TimePoint now, Duration sample) {
-    if (now - bucket_start_ >= bucket_width_) {
+    if (now - bucket_start_ >= bucket_width_) [[unlikely]] {
       const auto expired_count =
           std::min<std::int64_t>((now - bucket_start_) / bucket_width_, BucketCount);
       std::shift_right(buckets_.begin(), buckets_.end(), expired_count);

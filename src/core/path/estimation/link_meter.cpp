@@ -56,6 +56,7 @@ bool LinkMeter::add_sample(const Sample& sample) {
   // that rate. Its delay disproves it, so the measurement starts again.
   if (wait > 2 * sample.queue_delay + kMaxSpacing / 2) {
     *this = {};
+    link_time_ = scale_duration(1s, sample.size / get_rate(sample.time));
     return is_in_train;
   }
   const bool has_queued = wait > 0s || is_in_train;
@@ -64,8 +65,8 @@ bool LinkMeter::add_sample(const Sample& sample) {
     measure_rate(sample, std::max<Duration>(wait, 0s));
   }
   // The measured delay corrects a model whose rate is too low.
-  own_delay_ = std::clamp<Duration>(wait, 0s, sample.queue_delay) +
-               scale_duration(1s, sample.size / get_rate(sample.time));
+  link_time_ = scale_duration(1s, sample.size / get_rate(sample.time));
+  own_delay_ = std::clamp<Duration>(wait, 0s, sample.queue_delay) + link_time_;
   if ((is_in_train && sample.size >= kMinTestSize) ||
       sample.queue_delay > own_delay_ / 2 + scale_duration(sample.jitter, kJitterRange)) {
     confirmation_time_ = sample.time;
@@ -95,7 +96,7 @@ double LinkMeter::compute_max_link_seconds(const Sample& sample) const {
                   is_mean_precise ? kMaxUnprovenSlowdown * mean_.get_time_per_byte() : 0);
 }
 
-void LinkMeter::measure_rate(const Sample& sample, Duration wait) {
+[[gnu::noinline]] void LinkMeter::measure_rate(const Sample& sample, Duration wait) {
   const double max_seconds = compute_max_link_seconds(sample);
   const Duration age = sample.time - std::exchange(sample_time_, sample.time);
   jitter_range_ = scale_duration(sample.jitter, kJitterRange);

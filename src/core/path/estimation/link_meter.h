@@ -48,6 +48,8 @@ class LinkMeter {
   }
   /// Returns the part of the latest packet's delay that the subflow's own packets caused.
   [[nodiscard]] Duration get_own_delay() const { return own_delay_; }
+  /// Returns the size of the latest packet over the rate after it.
+  [[nodiscard]] Duration get_link_time() const { return link_time_; }
   /// Returns when a large packet last waited for its predecessor, or kDistantPast.
   [[nodiscard]] TimePoint get_test_time() const { return test_time_; }
   /// Returns when a train or a measured delay last showed that the link is no faster than its
@@ -79,6 +81,7 @@ class LinkMeter {
   TimePoint confirmation_time_ = kDistantPast;
   Duration jitter_range_{};
   Duration own_delay_{};
+  Duration link_time_{};
   double train_position_ = 0;
   std::array<double, 2> latest_times_per_byte_{};  ///< Of large packets, in seconds.
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <span>
 #include <utility>
 
@@ -42,10 +43,10 @@ void QueueSignature::add_sample(TimePoint time, Duration queue_delay, Duration o
   ++sample_count_;
 }
 
-void QueueSignature::finish_interval() {
+[[gnu::noinline]] void QueueSignature::finish_interval() {
   const Duration delay = sample_count_ > 0 ? min_delay_ : previous_delay_;
   const Duration change = delay - std::exchange(previous_delay_, delay);
-  std::shift_right(changes_.begin(), changes_.end(), 1);
+  std::copy_n(std::array{changes_}.begin(), kIntervalCount - 1, changes_.begin() + 1);
   changes_.front() =
       static_cast<std::int8_t>(std::clamp(change, -kMaxChange, kMaxChange) / kChangeUnit);
   mean_delay_ += (delay - mean_delay_) / kInverseGain;
@@ -80,7 +81,12 @@ QueueCorrelator::Partners QueueCorrelator::count_partners(TimePoint now,
                                                           const QueueSignature& signature,
                                                           int max_count) const {
   Partners partners;
-  if (!signature.has_cross_traffic(now)) {
+  // A signature with small changes cannot reach kMinProductSum with any other.
+  if (!signature.has_cross_traffic(now) ||
+      std::transform_reduce(signature.changes_.begin(), signature.changes_.end(), 0, std::plus{},
+                            [](int change) { return std::abs(change); }) *
+              (kMaxChange / kChangeUnit) <
+          kMinProductSum) {
     return partners;
   }
   auto other = signatures_.iterator_to(signature);

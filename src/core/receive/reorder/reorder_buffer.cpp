@@ -5,9 +5,24 @@
 
 namespace mpdgram::reorder {
 
-std::optional<DropReason> ReorderBuffer::store_datagram(TimePoint now, SequenceNumber sequence,
-                                                        BufferedDatagram&& datagram,
-                                                        const PathHints* hints) {
+[[gnu::flatten]] std::optional<DropReason> ReorderBuffer::insert_datagram(
+    TimePoint now, SequenceNumber sequence, BufferedDatagram&& datagram, const PathHints& hints) {
+  if (sequence != next_sequence_ || !entries_.empty() || now > datagram.deadline) {
+    return store_datagram(now, sequence, std::move(datagram), &hints);
+  }
+  // Nothing precedes the datagram, so it needs no release time and has no hint to pass on.
+  stream_.add_arrival(now, sequence, datagram.lifetime);
+  entries_.push_back(
+      {.datagram = std::move(datagram), .latest_send_time = hints.send_time, .has_arrived = true});
+  if (policy_.uses_path_hints) {
+    record_path_progress(sequence, hints);
+  }
+  is_readable_ = true;
+  return std::nullopt;
+}
+
+[[gnu::noinline, gnu::flatten]] std::optional<DropReason> ReorderBuffer::store_datagram(
+    TimePoint now, SequenceNumber sequence, BufferedDatagram&& datagram, const PathHints* hints) {
   const bool is_expired = now > datagram.deadline;
   if (sequence < next_sequence_) {
     return is_expired ? DropReason::expired : DropReason::after_gap;
@@ -90,7 +105,7 @@ void ReorderBuffer::skip_lost(TimePoint now,
   expect_datagrams(now, next_sequence_ + count, now);
 }
 
-std::optional<BufferedDatagram> ReorderBuffer::pop_datagram(TimePoint now) {
+[[gnu::flatten]] std::optional<BufferedDatagram> ReorderBuffer::pop_datagram(TimePoint now) {
   while (is_readable_) {
     BufferedDatagram datagram;
     if (entries_.empty()) {

@@ -55,12 +55,10 @@ class ReorderBuffer {
 
   /// Stores `datagram`, or returns why it was dropped.
   std::optional<DropReason> insert_datagram(TimePoint now, SequenceNumber sequence,
-                                            BufferedDatagram datagram, const PathHints& hints) {
-    return store_datagram(now, sequence, std::move(datagram), &hints);
-  }
+                                            BufferedDatagram&& datagram, const PathHints& hints);
   /// Likewise for a message, whose last fragment has supplied the hints.
   std::optional<DropReason> insert_message(TimePoint now, SequenceNumber sequence,
-                                           BufferedDatagram datagram) {
+                                           BufferedDatagram&& datagram) {
     return store_datagram(now, sequence, std::move(datagram), nullptr);
   }
   /// Notes a packet without a sequence number that was sent after every datagram before `end`.
@@ -88,13 +86,14 @@ class ReorderBuffer {
   [[nodiscard]] SequenceNumber get_end_sequence() const { return next_sequence_ + entries_.size(); }
   /// Returns true if pop_datagram would pass a sequence number.
   [[nodiscard]] bool is_readable() const { return is_readable_; }
+  /// Returns true if the next datagram is known to be missing, and is not yet given up.
+  [[nodiscard]] bool is_waiting() const { return !is_readable_ && !entries_.empty(); }
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return is_readable_ || entries_.empty() ? kNever : entries_.front().release_time;
+    return is_waiting() ? entries_.front().release_time : kNever;
   }
   /// Returns the datagram for which a successor waits, if any.
   [[nodiscard]] std::optional<MissingDatagram> find_awaited() const {
-    return is_readable_ || entries_.empty() ? std::nullopt
-                                            : entries_.front().describe_missing(passed_send_time_);
+    return is_waiting() ? entries_.front().describe_missing(passed_send_time_) : std::nullopt;
   }
   /// Returns the earliest deadline of a stored datagram, or kNever. Takes linear time.
   [[nodiscard]] TimePoint find_earliest_deadline() const;
