@@ -228,7 +228,7 @@ struct LeaseStatus {
   SessionId session{};     ///< 0 after a release, and for every other operator.
   Milliseconds remaining_time{};
   bool is_supervisor = false;
-  /// How many commands have not arrived of those that the holder has sent during the lease.
+  /// How many of the holder's commands are in gaps.
   std::uint64_t missed_command_count = 0;
   /// The shortest lifetime of the robot's channels.
   Milliseconds uplink_lifetime{};
@@ -413,14 +413,6 @@ using EncodedMessage = std::vector<std::byte>;
 void append_control_message(const ControlMessage& message, BatchBuffer& batch);
 /// The result refers to `bytes`. For a message that cannot be decoded, returns the answer to send.
 [[nodiscard]] Result<ControlMessage, Unsupported> decode_control_message(Payload bytes);
-
-/// Returns the decoded `bytes` if they are a `Message`.
-template <typename Message>
-[[nodiscard]] std::optional<Message> decode_message_as(Payload bytes) {
-  const auto message = decode_control_message(bytes);
-  const Message* const match = message ? std::get_if<Message>(&*message) : nullptr;
-  return match != nullptr ? std::optional{*match} : std::nullopt;
-}
 
 /// Appends `payload` with `header` as its relay header. See SendOptions::has_relay_header.
 void append_stream_datagram(const StreamHeader& header, Payload payload, BatchBuffer& batch);

@@ -7,11 +7,15 @@ namespace mpdgram::takeover {
 
 bool LeaseView::apply_status(TimePoint send_time, const LeaseStatus& status) {
   log_status(status);
+  expiry_ = send_time + status.remaining_time;
+  return set_holder(status);
+}
+
+bool LeaseView::set_holder(const LeaseStatus& status) {
   const bool has_changed = is_change(status);
   holder_name_ = status.is_held() ? status.operator_name : "";
   session_ = status.is_held() ? status.session : SessionId{};
   is_supervisor_ = status.is_held() && status.is_supervisor;
-  expiry_ = send_time + status.remaining_time;
   if (has_changed) {
     handle_change_({holder_name_});
   }
@@ -26,21 +30,12 @@ bool LeaseView::expire_lease(TimePoint now, bool is_robot_reachable) {
     host_.log_message(LogLevel::info, "{}: is silent, so the lease of {} no longer applies here",
                       robot_name_, holder_name_);
   }
-  clear_holder();
-  return true;
+  return set_holder({});
 }
 
 void LeaseView::forget_lease() {
   logged_holder_.reset();
-  clear_holder();
-}
-
-void LeaseView::clear_holder() {
-  session_ = {};
-  is_supervisor_ = false;
-  if (!std::exchange(holder_name_, {}).empty()) {
-    handle_change_({});
-  }
+  set_holder({});
 }
 
 void LeaseView::log_status(const LeaseStatus& status) {
@@ -56,8 +51,8 @@ void LeaseView::log_status(const LeaseStatus& status) {
     }
     if (is_same_instance || !is_same_holder || !status.is_held()) {
       const bool is_next_end = is_same_instance && status.end_count == holder.end_count + 1;
-      log_end(holder.name, holder.is_supervisor,
-              is_next_end ? status.end_reason : LeaseEndReason::unknown);
+      log_change(holder.name, holder.is_supervisor,
+                 is_next_end ? status.end_reason : LeaseEndReason::unknown);
       logged_holder_.reset();
     }
   }
@@ -66,29 +61,27 @@ void LeaseView::log_status(const LeaseStatus& status) {
   }
   const std::string name{status.operator_name};
   if (!logged_holder_) {
-    log_change(name, status.is_supervisor, "acquired", "acquired the lease");
+    log_change(name, status.is_supervisor, std::nullopt);
   }
   logged_holder_ = {name, status.session, status.is_supervisor, status.identity.instance,
                     status.end_count};
 }
 
-void LeaseView::log_end(const std::string& holder_name, bool is_supervisor,
-                        LeaseEndReason reason) const {
-  static constexpr std::array<std::pair<const char*, const char*>, 4> kTexts{
+void LeaseView::log_change(const std::string& holder_name, bool is_supervisor,
+                           std::optional<LeaseEndReason> reason) const {
+  // The detail of the stored record, and the action of the message.
+  static constexpr std::array<std::pair<const char*, const char*>, 5> kTexts{
       {{"ended", "no longer holds the lease"},
        {"released", "released the lease"},
        {"expired", "lost the lease, which expired"},
-       {"preempted", "lost the lease to a supervisor"}}};
-  const auto [detail, action] = kTexts.at(static_cast<std::size_t>(reason));
-  log_change(holder_name, is_supervisor, detail, action);
-}
-
-void LeaseView::log_change(const std::string& holder_name, bool is_supervisor, std::string detail,
-                           std::string_view action) const {
+       {"preempted", "lost the lease to a supervisor"},
+       {"acquired", "acquired the lease"}}};
+  const auto [detail, action] =
+      reason ? kTexts.at(static_cast<std::size_t>(*reason)) : kTexts.back();
   if (!holder_name.empty()) {
     host_.log_message(LogLevel::info, "{}: {} {} {}", robot_name_,
                       is_supervisor ? "supervisor" : "operator", holder_name, action);
-    handle_record_({.kind = EventKind::lease, .subject = holder_name, .detail = std::move(detail)});
+    handle_record_({.kind = EventKind::lease, .subject = holder_name, .detail = detail});
   }
 }
 

@@ -33,8 +33,9 @@ class LeaseView {
   bool expire_lease(TimePoint now, bool is_robot_reachable = true);
   /// Ends the view of a lease that may continue elsewhere.
   void forget_lease();
-  /// Logs the end of a lease, which need not be the one in view.
-  void log_end(const std::string& holder_name, bool is_supervisor, LeaseEndReason reason) const;
+  /// Logs the end of a lease, which need not be the one in view, or without `reason` its start.
+  void log_change(const std::string& holder_name, bool is_supervisor,
+                  std::optional<LeaseEndReason> reason) const;
 
   /// Returns what apply_status would.
   [[nodiscard]] bool is_change(const LeaseStatus& status) const {
@@ -61,11 +62,8 @@ class LeaseView {
     std::uint32_t end_count = 0;  ///< Of `instance`, while it held the lease.
   };
 
-  void clear_holder();
+  bool set_holder(const LeaseStatus& status);
   void log_status(const LeaseStatus& status);
-  /// `detail` is for the stored record, and `action` for the message.
-  void log_change(const std::string& holder_name, bool is_supervisor, std::string detail,
-                  std::string_view action) const;
 
   Host& host_;
   std::string robot_name_;

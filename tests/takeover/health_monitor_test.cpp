@@ -12,9 +12,8 @@ class HealthMonitorTest : public testing::Test {
   /// In each interval, both directions are offered 10 datagrams and miss `missed_count`.
   void run_intervals(int interval_count, std::uint64_t missed_count, Duration age_bound = 60ms) {
     for (int index = 0; index < interval_count; ++index) {
-      monitor.count_offered(Direction::commands, 10);
-      monitor.count_offered(Direction::uplink, 10);
-      monitor.count_missed(Direction::uplink, missed_count);
+      monitor.count_datagrams(Direction::commands, 10, 0);
+      monitor.count_datagrams(Direction::uplink, 10, missed_count);
       status.missed_command_count += missed_count;
       monitor.record_status(status, age_bound, true);
       monitor.start_interval();
@@ -28,7 +27,7 @@ class HealthMonitorTest : public testing::Test {
 TEST_F(HealthMonitorTest, ReportsOutageWithinFourIntervalsAndThenRecovery) {
   run_intervals(100, 0);
   run_intervals(4, 10);
-  EXPECT_THAT(monitor.get_health().commands, FieldsAre(4, MissCause::lost, testing::_));
+  EXPECT_THAT(monitor.get_health().commands, FieldsAre(6, MissCause::lost, testing::_));
   EXPECT_THAT(monitor.get_health().uplink, FieldsAre(6, MissCause::lost, testing::_));
   monitor.record_reset();
   EXPECT_EQ(monitor.get_health().uplink.cause, MissCause::disconnected);
@@ -43,14 +42,6 @@ TEST_F(HealthMonitorTest, ToleratesOnePercent) {
     run_intervals(1, 1);
     EXPECT_EQ(monitor.get_health().uplink.miss_percent, 0);
   }
-}
-
-TEST_F(HealthMonitorTest, IgnoresCommandsThatRequestOvertook) {
-  status.missed_command_count = 10;
-  run_intervals(1, 0);
-  status.missed_command_count = 0;
-  run_intervals(5, 0);
-  EXPECT_EQ(monitor.get_health().commands.miss_percent, 0);
 }
 
 TEST_F(HealthMonitorTest, NamesCauseOfMostMisses) {

@@ -161,16 +161,6 @@ TEST_F(LeaseTest, SupervisorPreemptsOperatorButNoSupervisor) {
   EXPECT_EQ(apply_request(1s, make_request(4, "supervisor-2")), "supervisor-1");
 }
 
-TEST_F(LeaseTest, CountsMissedCommandsFromGrant) {
-  LeaseRequest request = kAliceRequest;
-  request.command_count = 100;
-  apply_request(0s, request);
-  EXPECT_TRUE(lease.admit_command(kStart, {request.session}));
-  request.command_count = 104;
-  apply_request(1s, request);
-  EXPECT_EQ(lease.get_status(kStart + 1s).missed_command_count, 3);
-}
-
 const LeaseStatus kHeldByAlice{
     .session = kAliceRequest.session, .remaining_time = 3s, .operator_name = "alice"};
 const LeaseStatus kHeldByBob{
@@ -325,7 +315,8 @@ class LeaseClientTest : public testing::Test {
  protected:
   FakeHost host;
   LeaseView view{host, "r1", [](const LeaseChange& /*change*/) {}};
-  LeaseClient client{host, kAliceRequest.session, view, kStart + 5s};
+  std::string failure;
+  LeaseClient client{host, kAliceRequest.session, view, kStart + 5s, failure};
 };
 
 TEST_F(LeaseClientTest, FailsWithBlockingReasonAtAcquireDeadline) {
@@ -333,7 +324,7 @@ TEST_F(LeaseClientTest, FailsWithBlockingReasonAtAcquireDeadline) {
   client.handle_tick(kStart + 4s, "held");
   EXPECT_FALSE(client.is_finished());
   client.handle_tick(kStart + 5s, "held");
-  EXPECT_EQ(client.take_failure(), "cannot take over r1: held");
+  EXPECT_EQ(failure, "cannot take over r1: held");
   EXPECT_TRUE(client.is_finished());
 }
 
@@ -356,7 +347,7 @@ TEST_F(LeaseClientTest, FailsIfLeasePassesToAnotherOperator) {
   client.handle_status(kStart, kStart, kHeldByAlice);
   client.handle_status(kStart + 9s, kStart + 9s, kHeldByBob);
   EXPECT_TRUE(client.is_finished());
-  EXPECT_THAT(client.take_failure(), HasSubstr("passed to operator bob"));
+  EXPECT_THAT(failure, HasSubstr("passed to operator bob"));
 }
 
 TEST_F(LeaseClientTest, ReportsRenameIfGatewayWithholdsSessionOfSameGrant) {
@@ -364,7 +355,7 @@ TEST_F(LeaseClientTest, ReportsRenameIfGatewayWithholdsSessionOfSameGrant) {
   client.handle_status(kStart, kStart, status);
   status.session = {};
   client.handle_status(kStart, kStart, status);
-  EXPECT_THAT(client.take_failure(), HasSubstr("a gateway has another name"));
+  EXPECT_THAT(failure, HasSubstr("a gateway has another name"));
 }
 
 TEST_F(LeaseClientTest, ReportsNoRenameForLaterGrantToSameName) {
@@ -373,7 +364,7 @@ TEST_F(LeaseClientTest, ReportsNoRenameForLaterGrantToSameName) {
   status.session = {};
   ++status.term;
   client.handle_status(kStart + 9s, kStart + 9s, status);
-  EXPECT_THAT(client.take_failure(), HasSubstr("passed to operator alice"));
+  EXPECT_THAT(failure, HasSubstr("passed to operator alice"));
 }
 
 TEST_F(LeaseClientTest, FailsIfSupervisorHasComeAndGone) {
@@ -381,7 +372,7 @@ TEST_F(LeaseClientTest, FailsIfSupervisorHasComeAndGone) {
   client.handle_tick(kStart + 3s, "silent");
   EXPECT_EQ(client.get_action(), LeaseAction::renew);
   client.handle_status(kStart + 9s, kStart + 9s, {.is_supervisor = true, .operator_name = "sue"});
-  EXPECT_THAT(client.take_failure(), HasSubstr("was taken by supervisor sue"));
+  EXPECT_THAT(failure, HasSubstr("was taken by supervisor sue"));
 }
 
 TEST_F(LeaseClientTest, RepeatsReleaseUntilRobotConfirms) {
@@ -392,7 +383,7 @@ TEST_F(LeaseClientTest, RepeatsReleaseUntilRobotConfirms) {
   EXPECT_EQ(client.get_action(), LeaseAction::release);
   client.handle_status(kStart, kStart, {});
   EXPECT_TRUE(client.is_finished());
-  EXPECT_EQ(client.take_failure(), "");
+  EXPECT_EQ(failure, "");
 }
 
 }  // namespace

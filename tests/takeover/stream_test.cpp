@@ -123,6 +123,31 @@ TEST_F(StreamTest, ProgressRevealsTailLossOnlyAfterDeadline) {
   EXPECT_EQ(receiver.get_settled_count(), 3);
 }
 
+TEST_F(StreamTest, CountsNoGapForDatagramsThatProgressHasOvertaken) {
+  const auto batch = send_batch(kOldRoute, 10, kCommandOptions);
+  receiver.handle_progress(now, sender.collect_progress(now));
+  EXPECT_EQ(receiver.get_gap_count(), 0);
+  for (const Datagram& datagram : batch) {
+    receive_datagram(datagram);
+  }
+  now += 1s;
+  receiver.handle_progress(now, sender.collect_progress(now));
+  EXPECT_EQ(receiver.get_gap_count(), 0);
+}
+
+TEST_F(StreamTest, CountsGapsFromFirstProgressUntilReset) {
+  receiver.reset_stream({});
+  send_batch(kOldRoute, 100, kCommandOptions);
+  receiver.handle_progress(now, sender.collect_progress(now));
+  receive_datagram(send_datagram(kOldRoute));
+  send_batch(kOldRoute, 3, kCommandOptions);
+  now += 1s;
+  receiver.handle_progress(now, sender.collect_progress(now));
+  EXPECT_EQ(receiver.get_gap_count(), 3);
+  receiver.reset_stream({});
+  EXPECT_EQ(receiver.get_gap_count(), 0);
+}
+
 TEST_F(StreamTest, BatchesFromTwoRoutesDoNotInterleave) {
   const auto old_batch = send_batch(kOldRoute, 2, kMessageOptions);
   const auto new_batch = send_batch(kNewRoute, 2, kCommandOptions);

@@ -18,6 +18,14 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+/// Returns the decoded `bytes` if they are a `Message`.
+template <typename Message>
+std::optional<Message> decode_message_as(Payload bytes) {
+  const auto message = decode_control_message(bytes);
+  const Message* const match = message ? std::get_if<Message>(&*message) : nullptr;
+  return match != nullptr ? std::optional{*match} : std::nullopt;
+}
+
 /// Returns the datagram that a robot sends for `payload`.
 inline EncodedMessage prepend_stream_header(const StreamHeader& header, Payload payload) {
   BatchBuffer batch;

@@ -39,9 +39,6 @@ void Lease::handle_request(TimePoint now, TimePoint send_time, const LeaseReques
   if (request.action == LeaseAction::query || !is_granted_to(request)) {
     return;
   }
-  grant_.arrived_count = grant_.arrived_count.value_or(request.command_count);
-  grant_.missed_count =
-      request.command_count - std::min(request.command_count, *grant_.arrived_count);
   if (request.action == LeaseAction::release &&
       std::max(settled_count, request.state.expired_command_count) >= request.command_count) {
     record_end(LeaseEndReason::released);
@@ -62,16 +59,6 @@ void Lease::record_end(LeaseEndReason reason) {
   }
 }
 
-void Lease::handle_reconnect(TimePoint now) { reservation_end_ = now + kReservationDuration; }
-
-bool Lease::admit_command(TimePoint now, const Command& command) {
-  const bool is_admitted = is_held(now) && command.session == grant_.session;
-  if (is_admitted && grant_.arrived_count) {
-    ++*grant_.arrived_count;
-  }
-  return is_admitted;
-}
-
 LeaseStatus Lease::get_status(TimePoint now) const {
   const bool has_expired = is_running_ && !is_held(now);
   return {.identity = identity_,
@@ -79,14 +66,14 @@ LeaseStatus Lease::get_status(TimePoint now) const {
           .session = grant_.session.value_or(SessionId{}),
           .remaining_time = std::chrono::ceil<Milliseconds>(std::max(grant_.expiry, now) - now),
           .is_supervisor = grant_.is_supervisor,
-          .missed_command_count = grant_.missed_count,
           .operator_name = grant_.operator_name,
           .end_count = end_count_ + (has_expired ? 1 : 0),
           .end_reason = has_expired ? LeaseEndReason::expired : end_reason_};
 }
 
 bool Lease::may_acquire(TimePoint now, const LeaseRequest& request) const {
-  const bool is_taken = is_held(now) || (grant_.session && now < reservation_end_);
+  const bool is_taken =
+      is_held(now) || (grant_.session && now < reconnect_time_ + kReservationDuration);
   const std::uint32_t min_term = request.is_supervisor ? supervisor_term_ : term_;
   return request.action == LeaseAction::acquire && request.instance == identity_.instance &&
          request.term >= min_term && request.term <= term_ && !request.name.empty() &&

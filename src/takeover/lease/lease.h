@@ -42,12 +42,14 @@ class Lease {
   void handle_request(TimePoint now, TimePoint send_time, const LeaseRequest& request,
                       std::uint64_t settled_count = 0);
   /// Gives the latest holder time to renew a lease that expired while no request could arrive.
-  void handle_reconnect(TimePoint now);
-  /// Returns true, and counts `command`, if its session holds the lease.
-  [[nodiscard]] bool admit_command(TimePoint now, const Command& command);
+  void handle_reconnect(TimePoint now) { reconnect_time_ = now; }
+  [[nodiscard]] bool admit_command(TimePoint now, const Command& command) const {
+    return is_held(now) && command.session == grant_.session;
+  }
 
   /// The name in the result is valid until the next call of handle_request.
   [[nodiscard]] LeaseStatus get_status(TimePoint now) const;
+  [[nodiscard]] TimePoint get_reconnect_time() const { return reconnect_time_; }
   [[nodiscard]] bool is_renewable() const { return grant_.session.has_value(); }
   [[nodiscard]] bool is_held(TimePoint now) const { return now < grant_.expiry; }
   [[nodiscard]] bool is_held_by_supervisor(TimePoint now) const {
@@ -63,9 +65,6 @@ class Lease {
     std::string operator_name;
     bool is_supervisor = false;
     TimePoint expiry = TimePoint::min();
-    /// The commands that have arrived, or that preceded the first request to this process.
-    std::optional<std::uint64_t> arrived_count;
-    std::uint64_t missed_count = 0;
   };
 
   [[nodiscard]] bool is_granted_to(const LeaseRequest& request) const {
@@ -83,7 +82,7 @@ class Lease {
   bool is_running_ = false;  ///< The lease was held after the latest request, and may have expired.
   std::uint32_t end_count_ = 0;
   LeaseEndReason end_reason_ = LeaseEndReason::unknown;
-  TimePoint reservation_end_ = TimePoint::min();
+  TimePoint reconnect_time_ = TimePoint::min();
 };
 
 }  // namespace mpdgram::takeover

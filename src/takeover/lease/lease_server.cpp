@@ -121,7 +121,7 @@ void LeaseServer::handle_event(const Event& event) {
     pending_outcome_count_ -= report->first_token != 0 ? report->count : 0;
     continue_shutdown(now);
   } else if (event.detail == EventDetail{Reachability{true}}) {
-    handle_reconnect(now);
+    lease_.handle_reconnect(now);
   } else if (std::holds_alternative<Connected>(event.detail)) {
     handle_connected(now, event);
   }
@@ -136,7 +136,7 @@ void LeaseServer::handle_connected(TimePoint now, const Event& event) {
     first_epoch_ = epoch_;
     uplink_.abandon_other_routes(get_route());
   }
-  handle_reconnect(now);
+  lease_.handle_reconnect(now);
   apply_lease_change(now);
   is_status_due_ = true;
   if (stored_grant_ || has_subscribers() || now < displacement_expiry_) {
@@ -193,7 +193,7 @@ void LeaseServer::continue_shutdown(TimePoint now) {
   }
 }
 
-SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
+SendResult LeaseServer::send_batch(Batch batch, SendOptions options) {
   if (shutdown_deadline_ != kNever) {
     return tl::unexpected{Refusal{RefusalReason::not_connected}};
   }
@@ -203,32 +203,30 @@ SendResult LeaseServer::send_batch(Batch batch, const SendOptions& options) {
   const bool is_relayed =
       (operator_channels_[options.channel] || observed_channels_[options.channel]) &&
       !is_too_large(batch);
-  SendResult result =
-      is_relayed ? send_stream_batch(batch, options) : robot_.send_batch(batch, options);
+  if (is_relayed) {
+    options.subchannel %= kSubchannelCount;
+    options.has_relay_header = true;
+    stream_batch_.clear();
+    for (const StreamHeader& header :
+         uplink_.make_headers(robot_.get_time(), get_route(), options, batch.size())) {
+      append_stream_datagram(header, batch[stream_batch_.get_payloads().size()], stream_batch_);
+    }
+  }
+  SendResult result = robot_.send_batch(is_relayed ? stream_batch_.get_payloads() : batch, options);
   if (result) {
     // A datagram without a header also has an index, so that a subscriber gets a gap for it.
     uplink_.record_batch(robot_.get_time(), get_route(), options, batch.size());
     pending_outcome_count_ += batch.size();
   }
   if (operator_channels_[options.channel] && result) {
-    moves_.record_batch(robot_.get_time(), batch, options, operator_rate_.value_or(SendRate{}));
+    moves_.record_batch(robot_.get_time(), stream_batch_, options,
+                        operator_rate_.value_or(SendRate{}));
   } else if (operator_channels_[options.channel]) {  // A later refusal is in a gap instead.
     drops_.count_drops(Direction::uplink,
                        to_miss_cause(result.error().reason, MissCause::robot_link_full),
                        batch.size());
   }
   return result;
-}
-
-SendResult LeaseServer::send_stream_batch(Batch batch, SendOptions options) {
-  options.subchannel %= kSubchannelCount;
-  options.has_relay_header = true;
-  stream_batch_.clear();
-  for (const StreamHeader& header :
-       uplink_.make_headers(robot_.get_time(), get_route(), options, batch.size())) {
-    append_stream_datagram(header, batch[stream_batch_.get_payloads().size()], stream_batch_);
-  }
-  return robot_.send_batch(stream_batch_.get_payloads(), options);
 }
 
 SendRate LeaseServer::get_send_rate() const {
@@ -277,13 +275,8 @@ void LeaseServer::drop_command(const Delivery& delivery) {
 /// A pause keeps requests from the lease as an outage does, but causes no event.
 void LeaseServer::detect_pause(TimePoint now) {
   if (now - kMinPauseDuration > std::exchange(run_time_, now)) {
-    handle_reconnect(now);
+    lease_.handle_reconnect(now);
   }
-}
-
-void LeaseServer::handle_reconnect(TimePoint now) {
-  lease_.handle_reconnect(now);
-  moves_.handle_reconnect(now);
 }
 
 void LeaseServer::apply_lease_change(TimePoint now) {
@@ -291,7 +284,7 @@ void LeaseServer::apply_lease_change(TimePoint now) {
     if (grant && stored_grant_ && stored_grant_->is_held && !grant->is_held &&
         view_.get_holder_name().empty()) {
       // The lease expired before this process could see it.
-      view_.log_end(grant->operator_name, grant->is_supervisor, LeaseEndReason::expired);
+      view_.log_change(grant->operator_name, grant->is_supervisor, LeaseEndReason::expired);
     }
     if (!grant || !stored_grant_ || grant->session != stored_grant_->session) {
       commands_.reset_stream(~ChannelSet{});
@@ -342,6 +335,7 @@ void LeaseServer::send_status(TimePoint now, std::optional<LinkQuality> link_qua
   if (status.is_held()) {
     announced_expiry_ = now + status.remaining_time;
   }
+  status.missed_command_count = commands_.get_gap_count();
   status.request_age = request_age_;
   status.link_quality = std::move(link_quality);
   status.has_duplicate = now < displacement_expiry_;

@@ -51,7 +51,7 @@ class LeaseServer {
   void start_shutdown();
 
   /// `options` needs a token.
-  [[nodiscard]] SendResult send_batch(Batch batch, const SendOptions& options);
+  [[nodiscard]] SendResult send_batch(Batch batch, SendOptions options);
   /// Returns the rate of the slower leg while the lease is held.
   [[nodiscard]] SendRate get_send_rate() const;
   /// Returns an empty string if nobody holds the lease.
@@ -67,13 +67,11 @@ class LeaseServer {
   void handle_reset(TimePoint now, Epoch epoch, const Reset& reset);
   void write_command(const Delivery& delivery);
   void drop_command(const Delivery& delivery);
-  [[nodiscard]] SendResult send_stream_batch(Batch batch, SendOptions options);
   [[nodiscard]] bool has_subscribers() const {
     return !get_holder_name().empty() || observed_channels_.any();
   }
   [[nodiscard]] RouteId get_route() const { return RouteId{std::uint64_t{epoch_}}; }
   void detect_pause(TimePoint now);
-  void handle_reconnect(TimePoint now);
   void apply_lease_change(TimePoint now);
   void continue_shutdown(TimePoint now);
   [[nodiscard]] std::uint32_t get_sequence_excess() const;

@@ -26,6 +26,8 @@ void MoveCoordinator::handle_request(TimePoint now, const LeaseRequest& request)
 
 void MoveCoordinator::update_state(TimePoint now) {
   held_time_ = lease_.is_held(now) ? now : held_time_;
+  // The holder's requests may have been missing because of the robot's own links or process.
+  contact_time_ = std::max(contact_time_, lease_.get_reconnect_time());
   OperatorContact contact = OperatorContact::none;
   if (lease_.is_renewable() && now < held_time_ + kOperatorSearchTimeout) {
     contact = now < contact_time_ + kContactTimeout ? OperatorContact::established
@@ -40,15 +42,12 @@ void MoveCoordinator::update_state(TimePoint now) {
   }
 }
 
-void MoveCoordinator::record_batch(TimePoint now, Batch batch, const SendOptions& options,
-                                   SendRate operator_rate) {
+void MoveCoordinator::record_batch(TimePoint now, const BatchBuffer& batch,
+                                   const SendOptions& options, SendRate operator_rate) {
   Duration& min_lifetime = min_lifetimes_.try_emplace(options.channel, kMaxLifetime).first->second;
   min_lifetime = std::min(min_lifetime, options.lifetime);
-  if (is_long_batch(batch) && options.lifetime > min_lifetime) {
-    double bit_count = 0;
-    for (const Payload payload : batch) {
-      bit_count += 8.0 * static_cast<double>(payload.size());
-    }
+  if (is_long_batch(batch.get_payloads()) && options.lifetime > min_lifetime) {
+    const double bit_count = 8.0 * static_cast<double>(batch.count_bytes());
     const auto rate = std::max<double>(static_cast<double>(operator_rate.bits_per_second), 1);
     long_batch_end_time_ = std::max(
         long_batch_end_time_, now + std::min(from_seconds(bit_count / rate), options.lifetime));

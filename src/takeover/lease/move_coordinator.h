@@ -16,11 +16,10 @@ class MoveCoordinator {
   /// A gateway keeps its downlink open only for the holder's commands, and a supervisor's begin
   /// before its grant. So a move waits from a supervisor's first query until its first renewal.
   void handle_request(TimePoint now, const LeaseRequest& request);
-  /// The holder's requests may have been missing because of the robot's own links or process.
-  void handle_reconnect(TimePoint now) { contact_time_ = now; }
   /// Takes each accepted batch for the holder. A datagram with a shorter lifetime could not wait at
   /// the operator for a long batch of its channel, so a move waits while that crosses its leg.
-  void record_batch(TimePoint now, Batch batch, const SendOptions& options, SendRate operator_rate);
+  void record_batch(TimePoint now, const BatchBuffer& batch, const SendOptions& options,
+                    SendRate operator_rate);
   /// Call it on every tick.
   void update_state(TimePoint now);
 

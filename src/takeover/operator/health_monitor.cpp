@@ -16,17 +16,15 @@ constexpr Duration kMinLifetimeSlack = std::chrono::milliseconds{20};
 
 }  // namespace
 
-void HealthMonitor::count_offered(Direction direction, std::uint64_t count) {
-  get_meter(direction).intervals.back().offered_count += count;
-}
-
-void HealthMonitor::count_missed(Direction direction, std::uint64_t count) {
-  get_meter(direction).intervals.back().missed_count += count;
+void HealthMonitor::count_datagrams(Direction direction, std::uint64_t offered_count,
+                                    std::uint64_t missed_count) {
+  get_interval(direction).offered_count += offered_count;
+  get_interval(direction).missed_count += missed_count;
 }
 
 void HealthMonitor::attribute_misses(const DropReport& report) {
-  Interval& interval = get_meter(report.direction).intervals.back();
-  interval.cause_counts[static_cast<std::size_t>(report.cause)] += report.count;
+  get_interval(report.direction).cause_counts[static_cast<std::size_t>(report.cause)] +=
+      report.count;
 }
 
 void HealthMonitor::record_status(const LeaseStatus& status, Duration age_bound,
@@ -34,12 +32,9 @@ void HealthMonitor::record_status(const LeaseStatus& status, Duration age_bound,
   uplink_.age_bounds.push_back(age_bound);
   commands_.age_bounds.push_back(status.request_age);
   uplink_.lifetime = status.uplink_lifetime;
-  // A request can overtake commands of a lower priority, so a miss must be in two statuses.
-  const std::uint64_t reported_count = is_own_lease ? status.missed_command_count : 0;
-  const std::uint64_t confirmed_count =
-      std::min(reported_count, std::exchange(reported_missed_count_, reported_count));
-  const std::uint64_t previous_count = std::exchange(counted_missed_count_, confirmed_count);
-  count_missed(Direction::commands, confirmed_count - std::min(confirmed_count, previous_count));
+  const std::uint64_t count = is_own_lease ? status.missed_command_count : 0;
+  count_datagrams(Direction::commands, 0,
+                  count - std::min(count, std::exchange(gap_count_, count)));
 }
 
 void HealthMonitor::record_reset() {

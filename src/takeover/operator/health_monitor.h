@@ -14,13 +14,12 @@ namespace mpdgram::takeover {
 /// Drop reports only attribute them to causes and legs.
 class HealthMonitor {
  public:
-  /// Counts datagrams that applications offered to the transport, whatever became of them.
-  void count_offered(Direction direction, std::uint64_t count);
-  void count_missed(Direction direction, std::uint64_t count);
+  /// Counts datagrams that applications offered to the transport, whatever became of them, and
+  /// misses of these or of earlier ones.
+  void count_datagrams(Direction direction, std::uint64_t offered_count,
+                       std::uint64_t missed_count);
   void attribute_misses(const DropReport& report);
-  void set_command_lifetime(Duration lifetime) {
-    get_meter(Direction::commands).lifetime = lifetime;
-  }
+  void set_command_lifetime(Duration lifetime) { commands_.lifetime = lifetime; }
   /// Records a `status` of the selected robot, which arrived with `age_bound`.
   void record_status(const LeaseStatus& status, Duration age_bound, bool is_own_lease);
   void record_reset();
@@ -29,10 +28,8 @@ class HealthMonitor {
 
   /// Leaves `has_duplicate` false.
   [[nodiscard]] TakeoverHealth get_health() const;
-  /// Returns the age bound of a small datagram in `direction` after both legs.
-  [[nodiscard]] Duration get_base_age(Direction direction) const {
-    return (direction == Direction::commands ? commands_ : uplink_).get_base_age();
-  }
+  /// Returns the age bound of a small command after both legs.
+  [[nodiscard]] Duration get_command_age() const { return commands_.get_base_age(); }
 
  private:
   struct Interval {
@@ -52,15 +49,14 @@ class HealthMonitor {
     [[nodiscard]] Duration get_base_age() const;
   };
 
-  [[nodiscard]] Meter& get_meter(Direction direction) {
-    return direction == Direction::commands ? commands_ : uplink_;
+  [[nodiscard]] Interval& get_interval(Direction direction) {
+    return (direction == Direction::commands ? commands_ : uplink_).intervals.back();
   }
   [[nodiscard]] static DirectionHealth evaluate_meter(const Meter& meter);
 
   Meter commands_;
   Meter uplink_;
-  std::uint64_t reported_missed_count_ = 0;  ///< In the previous status.
-  std::uint64_t counted_missed_count_ = 0;
+  std::uint64_t gap_count_ = 0;  ///< Of the commands, in the previous status.
 };
 
 }  // namespace mpdgram::takeover

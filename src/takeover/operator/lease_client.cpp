@@ -24,7 +24,9 @@ std::string describe_loss(const LeaseStatus& status, bool is_same_grant) {
 }  // namespace
 
 void LeaseClient::handle_status(TimePoint now, TimePoint send_time, const LeaseStatus& status) {
-  expire_lease(now);
+  if (is_holder()) {
+    handle_tick(now, {});
+  }
   const decltype(grant_) grant{status.identity.instance, status.term, status.operator_name};
   const bool is_same_grant = std::exchange(grant_, grant) == grant;
   if (is_ending()) {
@@ -45,20 +47,15 @@ void LeaseClient::handle_status(TimePoint now, TimePoint send_time, const LeaseS
   }
 }
 
-void LeaseClient::expire_lease(TimePoint now) {
-  if (phase_ == Phase::holding && now >= timeout_) {
+void LeaseClient::handle_tick(TimePoint now, std::string_view blocking_reason) {
+  if (now >= timeout_ && is_waiting()) {
+    fail_takeover(blocking_reason);
+  } else if (now >= timeout_ && is_holder()) {
     phase_ = Phase::expired;
     timeout_ = kNever;
     host_.log_message(LogLevel::warning,
                       "{} is silent and the lease has expired; requesting it again",
                       view_.get_robot_name());
-  }
-}
-
-void LeaseClient::handle_tick(TimePoint now, std::string_view blocking_reason) {
-  expire_lease(now);
-  if (now >= timeout_ && is_waiting()) {
-    fail_takeover(blocking_reason);
   } else if (now >= timeout_) {
     phase_ = Phase::finished;
   }

@@ -10,9 +10,14 @@ namespace mpdgram::takeover {
 /// An operator's side of one takeover's lease, from querying to finished.
 class LeaseClient {
  public:
-  /// `view` must outlive this object.
-  LeaseClient(Host& host, SessionId session, const LeaseView& view, TimePoint acquire_deadline)
-      : host_(host), session_(session), view_(view), timeout_(acquire_deadline) {}
+  /// `view` and `failure` must outlive this object, which states in the latter why it has failed.
+  LeaseClient(Host& host, SessionId session, const LeaseView& view, TimePoint acquire_deadline,
+              std::string& failure)
+      : host_(host),
+        session_(session),
+        view_(view),
+        timeout_(acquire_deadline),
+        failure_(failure) {}
 
   void start_acquiring() { phase_ = Phase::acquiring; }
   /// Applies the robot's `status`, which it sent at or after `send_time`.
@@ -23,8 +28,6 @@ class LeaseClient {
   void release_lease(TimePoint command_deadline);
   /// Ends the takeover, which must not have finished, because of `reason`.
   void fail_takeover(std::string_view reason);
-  /// Returns why the takeover has failed, once. Otherwise returns an empty string.
-  [[nodiscard]] std::string take_failure() { return std::exchange(failure_, {}); }
 
   [[nodiscard]] LeaseAction get_action() const;
   [[nodiscard]] bool is_own(const LeaseStatus& status) const {
@@ -47,8 +50,6 @@ class LeaseClient {
   /// In `expired`, the lease was held, and can be renewed unless another session has acquired it.
   enum class Phase : std::uint8_t { querying, acquiring, holding, expired, releasing, finished };
 
-  void expire_lease(TimePoint now);
-
   Host& host_;
   SessionId session_;
   const LeaseView& view_;
@@ -56,7 +57,7 @@ class LeaseClient {
   /// The instance, the term and the operator of the latest status.
   std::tuple<InstanceId, std::uint32_t, std::string> grant_;
   TimePoint timeout_;  ///< When the current phase ends without a status.
-  std::string failure_;
+  std::string& failure_;
 };
 
 }  // namespace mpdgram::takeover

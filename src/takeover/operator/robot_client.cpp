@@ -49,8 +49,8 @@ RobotClient::RobotClient(StationContext& context, PeerId peer, std::string_view 
       view_(context.host, get_name(), [this](const auto& change) { events_.write_event(change); }),
       stream_(get_name(), std::bind_front(&RobotClient::write_delivery, this),
               [this](Direction /*direction*/, std::uint64_t count) {
-                monitor_.count_offered(Direction::uplink, is_holder() ? count : 0);
-                monitor_.count_missed(Direction::uplink, is_holder() ? count : 0);
+                const std::uint64_t missed_count = is_holder() ? count : 0;
+                monitor_.count_datagrams(Direction::uplink, missed_count, missed_count);
                 events_.write_gap(count);
               }),
       reason_log_time_(context.endpoint.get_time() + kReasonLogDelay),
@@ -60,8 +60,9 @@ RobotClient::RobotClient(StationContext& context, PeerId peer, std::string_view 
 void RobotClient::acquire_lease(SessionId session) {
   if (takeovers_.empty() || takeovers_.back().lease.is_ending()) {
     const TimePoint now = context_.endpoint.get_time();
-    takeovers_.push_back({{context_.host, session, view_, now + context_.config.acquire_timeout},
-                          {context_.host, session, events_}});
+    takeovers_.push_back(
+        {{context_.host, session, view_, now + context_.config.acquire_timeout, failure_},
+         {context_.host, session, events_}});
     failure_.clear();
     logged_reason_.clear();
     has_waited_for_holder_ = is_lease_forbidden_ = false;
@@ -165,9 +166,8 @@ void RobotClient::handle_message(Link& link, TimePoint send_time, const RelayedM
   } else if (const auto* report = std::get_if<DropReport>(&*message);
              report != nullptr && events_.get_epoch() != 0 && relayed.epoch >= first_epoch_) {
     // These misses are in neither a gap nor the count of a status.
-    monitor_.count_missed(report->direction, report->count);
-    monitor_.count_offered(report->direction,
-                           report->direction == Direction::uplink ? report->count : 0);
+    const bool is_uplink = report->direction == Direction::uplink;
+    monitor_.count_datagrams(report->direction, is_uplink ? report->count : 0, report->count);
     handle_drop_report(*report, get_name());
   }
 }
@@ -272,7 +272,7 @@ void RobotClient::handle_message(Link& link, TimePoint /*send_time*/, const Rela
 void RobotClient::end_connection(const Reset& reset) {
   move_deadline_ = kNever;
   if (events_.get_epoch() != 0) {
-    stream_.flush_datagrams(context_.endpoint.get_time());
+    stream_.release_datagrams(context_.endpoint.get_time(), kNever);
     monitor_.record_reset();
     for (Takeover& takeover : takeovers_) {
       takeover.commands.abandon_commands(*robot_link_);
@@ -356,7 +356,7 @@ void RobotClient::write_delivery(Direction direction, Delivery delivery) {
   if (direction == Direction::commands) {
     delivery.channel += context_.config.command_channel_offset;
   } else if (is_holder()) {
-    monitor_.count_offered(Direction::uplink, 1);
+    monitor_.count_datagrams(Direction::uplink, 1, 0);
     delivery.receipt.set_drop_tally(unconsumed_datagrams_);
   }
   events_.write_delivery(std::move(delivery));
@@ -383,7 +383,7 @@ void RobotClient::handle_event(const Link& link, const Event& event) {
     }
   }
   if (report != nullptr) {
-    route_.handle_report(link, *report);
+    route_.handle_report(*report);
   } else if (std::holds_alternative<Connected>(event.detail)) {
     locator_.forget_answers(&link);
     send_requests(kObserverInterval);
@@ -464,37 +464,30 @@ bool RobotClient::handle_tick(TimePoint now) {
 }
 
 void RobotClient::handle_timeout(TimePoint now) {
-  stream_.handle_timeout(now);
+  stream_.release_datagrams(now, now);
   context_.timeout = std::min(context_.timeout, stream_.get_next_timeout());
   update_access();
 }
 
 void RobotClient::update_health(TimePoint now) {
   const auto unconsumed_count = static_cast<std::uint32_t>(unconsumed_datagrams_.take_count());
-  monitor_.count_missed(Direction::uplink, unconsumed_count);
+  monitor_.count_datagrams(Direction::uplink, 0, unconsumed_count);
   monitor_.attribute_misses({Direction::uplink, MissCause::not_consumed, unconsumed_count});
   monitor_.start_interval();
-  TakeoverHealth health = find_takeover() != nullptr ? monitor_.get_health() : TakeoverHealth{};
+  TakeoverHealth health = monitor_.get_health();
+  control_options_ = make_control_options(
+      now - kDistanceTimeout > last_arrival_time_ ? kMaxLifetime : 2 * health.base_age);
+  health = find_takeover() != nullptr ? health : TakeoverHealth{};
   health.has_duplicate = selector_.has_duplicate(now);
   reporter_.update_health(now, health);
-  const Duration command_age = monitor_.get_base_age(Direction::commands);
-  control_options_ = make_control_options(
-      now - kDistanceTimeout > last_arrival_time_
-          ? kMaxLifetime
-          : 2 * std::max(command_age, monitor_.get_base_age(Direction::uplink)));
   if (find_takeover() != nullptr && robot_link_ != nullptr) {
     context_.endpoint.set_relay_delay(
-        std::max(command_age - robot_link_->get_status().rtt, Duration{}));
+        std::max(monitor_.get_command_age() - robot_link_->get_status().rtt, Duration{}));
   }
 }
 
 void RobotClient::update_access(bool is_forced) {
   const TimePoint now = context_.endpoint.get_time();
-  for (Takeover& entry : takeovers_) {
-    if (std::string failure = entry.lease.take_failure(); !failure.empty()) {
-      failure_ = std::move(failure);
-    }
-  }
   Takeover* const takeover = find_takeover();
   const auto get_state = [](bool is_requested, bool is_active) {
     const AccessState state = is_active ? AccessState::active : AccessState::pending;
@@ -555,10 +548,9 @@ SendResult RobotClient::send_commands(Batch batch, const SendOptions& options) {
       route_.record_batch(link, *result, batch, options);
     }
   }
-  monitor_.count_offered(Direction::commands, batch.size());
+  monitor_.count_datagrams(Direction::commands, batch.size(), result ? 0 : batch.size());
   monitor_.set_command_lifetime(options.lifetime);
   if (!result) {
-    monitor_.count_missed(Direction::commands, batch.size());
     attribute_refusal(result.error().reason, batch.size());
   }
   return result;

@@ -7,23 +7,23 @@ constexpr RateLimit kKeyframeLimit{.events_per_second = 1, .burst_size = 1};
 
 }  // namespace
 
-void ObserverSet::set_observers(const std::vector<Observer>& observers) {
-  workers_.clear();  // Other workers may still read the previous lists.
+void ObserverSet::set_observers(std::vector<Observer> observers) {
+  // Other workers may still read the previous list.
+  observers_ = std::make_shared<const std::vector<Observer>>(std::move(observers));
+  worker_channels_.clear();
   channels_ = {};
-  for (const Observer& observer : observers) {
-    Worker& worker = workers_[observer.route.worker_index];
-    worker.observers->push_back(observer);
+  for (const Observer& observer : *observers_) {
     for (std::size_t index = 0; index < channels_.size(); ++index) {
-      worker.channels[index] |= observer.channels[index];
+      worker_channels_[observer.route.worker_index][index] |= observer.channels[index];
       channels_[index] |= observer.channels[index];
     }
   }
 }
 
 void ObserverSet::post_batch(Direction direction, ChannelId channel, const RelayBatch& batch) {
-  for (const auto& [index, worker] : workers_) {
-    if (worker.channels[static_cast<std::size_t>(direction)][channel]) {
-      forwarder_.post_message(index, ObservedBatch{worker.observers, direction, channel, batch},
+  for (const auto& [index, channels] : worker_channels_) {
+    if (channels[static_cast<std::size_t>(direction)][channel]) {
+      forwarder_.post_message(index, ObservedBatch{observers_, direction, channel, batch},
                               kObserverQueueCapacity);
     }
   }

@@ -13,7 +13,7 @@ class ObserverSet {
   ObserverSet(Forwarder& forwarder, RobotConnection& connection)
       : forwarder_(forwarder), connection_(connection) {}
 
-  void set_observers(const std::vector<Observer>& observers);
+  void set_observers(std::vector<Observer> observers);
   void post_batch(Direction direction, ChannelId channel, const RelayBatch& batch);
 
   void request_keyframes(const ChannelSet& channels) { keyframe_channels_ |= channels; }
@@ -35,14 +35,10 @@ class ObserverSet {
   }
 
  private:
-  struct Worker {
-    std::shared_ptr<std::vector<Observer>> observers = std::make_shared<std::vector<Observer>>();
-    ObservedChannels channels;
-  };
-
   Forwarder& forwarder_;
   RobotConnection& connection_;
-  std::map<std::size_t, Worker> workers_;  ///< By index.
+  std::shared_ptr<const std::vector<Observer>> observers_;
+  std::map<std::size_t, ObservedChannels> worker_channels_;  ///< By the worker's index.
   ObservedChannels channels_;
   ChannelSet numbered_channels_;
   ChannelSet announced_channels_;

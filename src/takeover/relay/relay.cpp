@@ -88,7 +88,8 @@ void Relay::handle_messages(std::span<const RelayMessage> messages) {
       get_operator_leg(stream->route.peer).handle_message(*stream);
     } else if (const auto* observed = std::get_if<ObservedBatch>(&message)) {
       for (const auto& [route, channels] : *observed->observers) {
-        if (channels[static_cast<std::size_t>(observed->direction)][observed->channel]) {
+        if (route.worker_index == bus_.get_worker_index() &&
+            channels[static_cast<std::size_t>(observed->direction)][observed->channel]) {
           get_operator_leg(route.peer).send_observed_batch(route.epoch, observed->batch);
         }
       }

@@ -75,7 +75,7 @@ struct Observer {
   ObservedChannels channels;
 };
 
-/// To a worker, for those of its `observers` that read `channel` in `direction`.
+/// To a worker, for its own `observers` that read `channel` in `direction`.
 struct ObservedBatch {
   std::shared_ptr<const std::vector<Observer>> observers;
   Direction direction = Direction::uplink;

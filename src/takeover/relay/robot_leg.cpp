@@ -59,14 +59,20 @@ RobotLeg::RobotLeg(PeerId peer, RobotConnection& connection, api::InternalGatewa
       health_(host, lease_.get_robot_name()) {}
 
 void RobotLeg::handle_datagram(const Delivery& delivery, const StreamHeader& header) {
-  if (!proof_) {
-    hold_early_datagram(delivery, header);
-    return;
-  }
   const Request* const holder = find_holder_request();
-  const bool is_for_holder = holder != nullptr && holder->get_read_channels()[delivery.channel];
+  const bool is_for_holder =
+      proof_ ? holder != nullptr && holder->get_read_channels()[delivery.channel]
+             : std::ranges::any_of(requests_,
+                                   [this](auto& entry) { return awaits_status(entry.second); });
   if (header.channel != delivery.channel ||
       (!is_for_holder && !observers_.get_channels()[delivery.channel])) {
+    return;
+  }
+  if (!proof_) {
+    if (early_datagrams_.get_total_size() < kMaxWaitingBytes) {
+      early_datagrams_.push_back({.value = {HeldDelivery{delivery}, header},
+                                  .size = std::max(delivery.payload.size(), kMaxPayloadSize)});
+    }
     return;
   }
   Delivery relayed = delivery;
@@ -76,16 +82,6 @@ void RobotLeg::handle_datagram(const Delivery& delivery, const StreamHeader& hea
       gateway_.get_time() + holder->operator_rtt + kMinAssemblySlack > delivery.deadline;
   uplink_.add_datagram(relayed, header.get_substream(),
                        RelayedDatagram{proof_->stream, header, delivery.payload});
-}
-
-void RobotLeg::hold_early_datagram(const Delivery& delivery, const StreamHeader& header) {
-  const bool is_for_holder = std::ranges::any_of(
-      requests_, [this](const auto& entry) { return awaits_status(entry.second); });
-  if (early_datagrams_.get_total_size() < kMaxWaitingBytes &&
-      (is_for_holder || observers_.get_channels()[delivery.channel])) {
-    early_datagrams_.push_back({.value = {HeldDelivery{delivery}, header},
-                                .size = std::max(delivery.payload.size(), kMaxPayloadSize)});
-  }
 }
 
 void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMessage& message) {
@@ -287,7 +283,7 @@ void RobotLeg::copy_commands_to_observers(const RelayBatch& batch) {
   }
   RelayBatch copy{.options = batch.options};
   for (const Payload payload : batch.bytes->get_payloads()) {
-    const Command command = decode_message_as<Command>(payload).value_or(Command{});
+    const auto command = std::get<Command>(decode_control_message(payload).value_or(Command{}));
     append_control_message(RelayedDatagram{proof_->stream, command.header, command.payload,
                                            std::uint64_t{proof_->term} + 1},
                            *copy.bytes);
@@ -298,7 +294,14 @@ void RobotLeg::copy_commands_to_observers(const RelayBatch& batch) {
 }
 
 void RobotLeg::send_notices() {
-  announce_standby();
+  if (is_moving_here() && gateway_.get_time() >= announcement_time_) {
+    announcement_time_ = gateway_.get_time() + kAnnouncementInterval;
+    for (const auto& [operator_name, request] : requests_) {
+      if (request.action == LeaseAction::renew) {
+        post_answer(request, RequestProgress::standby);
+      }
+    }
+  }
   if (!has_left_ && gateway_.has_left(peer_)) {
     has_left_ = true;
     post_reset(connection_.epoch, {ResetReason::drained, true});
@@ -313,7 +316,7 @@ void RobotLeg::apply_requests() {
       observers.push_back({request.route, request.channels});
     }
   }
-  observers_.set_observers(observers);
+  observers_.set_observers(std::move(observers));
   DownlinkSource source = DownlinkSource::applications;
   if (holder != nullptr) {
     source = holder->is_command_route ? DownlinkSource::relay : DownlinkSource::relay_finished;
@@ -337,22 +340,6 @@ void RobotLeg::announce_readers() {
       observers_.update_announcement(channels, !get_holder_name().empty());
   gateway_.set_read_channels(peer_, channels | observers_.get_announced_channels(),
                              new_channels | host_.take_new_readers(peer_));
-}
-
-void RobotLeg::announce_standby() {
-  if (!is_moving_here()) {
-    return;
-  }
-  const TimePoint now = gateway_.get_time();
-  if (now < announcement_time_) {
-    return;
-  }
-  announcement_time_ = now + kAnnouncementInterval;
-  for (const auto& [operator_name, request] : requests_) {
-    if (request.action == LeaseAction::renew) {
-      post_answer(request, RequestProgress::standby);
-    }
-  }
 }
 
 void RobotLeg::announce_operator() {

@@ -99,12 +99,10 @@ class RobotLeg {
   /// Keeps a supervisor's first commands with `options` from passing its queued `request`.
   void repeat_preemption(Request& request, const SendOptions& options);
   void copy_commands_to_observers(const RelayBatch& batch);
-  void hold_early_datagram(const Delivery& delivery, const StreamHeader& header);
   void flush_uplink() { uplink_.flush_overdue_batches(kNever); }
   void post_reset(Epoch epoch, const Reset& reset);
   /// Returns false if `status` exceeds the limit of lease changes, and is ignored.
   [[nodiscard]] bool apply_status(TimePoint send_time, const LeaseStatus& status);
-  void announce_standby();
   /// Tells a standby connection of the robot whether its operator is here.
   void announce_operator();
   /// Applies a change of the requests or of the lease to the observers and the endpoint.

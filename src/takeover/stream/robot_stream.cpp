@@ -53,14 +53,4 @@ bool RobotStream::follow_grant(TimePoint now, std::uint64_t command_term) {
   return command_term == command_term_;
 }
 
-void RobotStream::flush_datagrams(TimePoint now) {
-  uplink_.flush_datagrams(now);
-  commands_.flush_datagrams(now);
-}
-
-void RobotStream::handle_timeout(TimePoint now) {
-  uplink_.handle_timeout(now);
-  commands_.handle_timeout(now);
-}
-
 }  // namespace mpdgram::takeover

@@ -21,10 +21,11 @@ class RobotStream {
                      const ChannelSet& expected_command_channels = {});
   /// `delivery` has carried `datagram`. Returns false if that is of another robot or instance.
   bool handle_datagram(TimePoint now, const Delivery& delivery, const RelayedDatagram& datagram);
-  /// Ends the waits of all held datagrams.
-  void flush_datagrams(TimePoint now);
-  /// Must be called at get_next_timeout, which only handle_datagram can make earlier.
-  void handle_timeout(TimePoint now);
+  /// See StreamReceiver. Only handle_datagram can make get_next_timeout earlier.
+  void release_datagrams(TimePoint now, TimePoint horizon) {
+    uplink_.release_datagrams(now, horizon);
+    commands_.release_datagrams(now, horizon);
+  }
 
   [[nodiscard]] TimePoint get_next_timeout() const {
     return std::min(uplink_.get_next_timeout(), commands_.get_next_timeout());

@@ -154,6 +154,7 @@ void StreamReceiver::skip_to(Substream& substream, std::uint64_t index) {
     settled_count_ += index - std::exchange(substream.next_index, index);
   }
   if (index > gap_start) {
+    gap_count_ += index - gap_start;
     handle_gap_(index - gap_start);
   }
 }
@@ -169,7 +170,7 @@ void StreamReceiver::reset_stream(const ChannelSet& expected_channels) {
   substreams_.clear();
   waiting_substreams_.clear();
   next_timeout_ = kNever;
-  settled_count_ = held_size_ = 0;
+  settled_count_ = gap_count_ = held_size_ = 0;
   expected_channels_ = expected_channels;
 }
 

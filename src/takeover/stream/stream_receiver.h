@@ -36,6 +36,8 @@ class StreamReceiver {
   /// start after the first `progress` that expects it, or with an earlier arrival.
   void handle_progress(TimePoint now, std::span<const SubstreamProgress> progress,
                        const ChannelSet& expected_channels = ~ChannelSet{});
+  /// Ends the waits of the datagrams that are due by `horizon`, and of their predecessors.
+  void release_datagrams(TimePoint now, TimePoint horizon);
   /// Must be called at get_next_timeout.
   void handle_timeout(TimePoint now) { release_datagrams(now, now); }
   /// Ends the waits of all held datagrams.
@@ -50,6 +52,7 @@ class StreamReceiver {
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   /// Returns how many datagrams were delivered or are in gaps.
   [[nodiscard]] std::uint64_t get_settled_count() const { return settled_count_; }
+  [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
 
  private:
   struct HeldDatagram : HeldDelivery {
@@ -67,8 +70,6 @@ class StreamReceiver {
   };
 
   [[nodiscard]] Substream& get_substream(SubstreamId id);
-  /// Ends the waits of the datagrams that are due by `horizon`, and of their predecessors.
-  void release_datagrams(TimePoint now, TimePoint horizon);
   /// Settles all indices below `end`, and then the batches that need not wait.
   void advance_substream(TimePoint now, Substream& substream, std::uint64_t end);
   void deliver_datagram(TimePoint now, Substream& substream, const Delivery& delivery);
@@ -84,6 +85,7 @@ class StreamReceiver {
   using LatestSubstreams = std::array<const Substream*, kPriorityCount>;
   std::shared_ptr<LatestSubstreams> latest_substreams_ = std::make_shared<LatestSubstreams>();
   std::uint64_t settled_count_ = 0;
+  std::uint64_t gap_count_ = 0;
   std::size_t held_size_ = 0;  ///< In bytes.
 };
 
