@@ -38,7 +38,7 @@ configure_build "$build_directory" -DCMAKE_BUILD_TYPE=Debug -DCMAKE_CXX_FLAGS= \
 
 check_files '\.(c|cpp|h)$' clang-format-14 --dry-run --Werror
 check_files '\.py$' /usr/bin/python3 -m flake8
-check_files '^(?!tests/).*\.py$' env MYPYPATH=bindings/python/src:examples/python \
+check_files '^(?!tests/).*\.py$' env MYPYPATH=bindings/python/src:examples/python:benchmarks \
   /usr/bin/python3 -m mypy --strict
 check_files '\.sh$|^\.ci/run$|/(postinst|prerm|postrm)$' shellcheck --external-sources \
   --source-path=SCRIPTDIR

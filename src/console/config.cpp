@@ -2,14 +2,16 @@
 
 #include <algorithm>
 
+#include <absl/strings/ascii.h>
 #include <nlohmann/json.hpp>
 
+#include "base/channel_set.h"
 #include "base/error.h"
+#include "base/quote.h"
 #include "daemon/config/peer_file.h"
 #include "daemon/config/setting_parsers.h"
 #include "runtime/io/native_address.h"
 #include "runtime/io/resolver.h"
-#include "runtime/io/text_file.h"
 
 namespace mpdgram::console {
 namespace {
@@ -19,15 +21,36 @@ constexpr auto kStationSettings = std::to_array<std::string_view>(
     {"state_dir", "gateway", "timeout_s", "command_channel_offset", "authority", "fleet", "metrics",
      "log_retention_days", "clock_error_ms", "dscp"});
 
-Result<std::string> load_page_settings(const Setting& setting) {
-  constexpr std::size_t kMaxSize = std::size_t{64} * 1024;
-  return daemon::parse_file_path(setting).and_then([](const std::filesystem::path& path) {
-    auto text = read_text_file(path, kMaxSize);
-    if (text && !nlohmann::json::parse(*text, nullptr, false).is_object()) {
-      text = make_error("{}: expected a JSON object", path.string());
-    }
-    return text;
-  });
+constexpr ChannelId kDefaultCameraChannel = 10;
+
+Result<std::string> extract_origin(std::string_view url) {
+  return parse_origin(url.substr(0, url.find_first_of("/?", url.find("://") + 3)));
+}
+
+Result<std::string> parse_grant_url(std::string_view text) {
+  if (!extract_origin(text) || !std::ranges::all_of(text, absl::ascii_isgraph)) {
+    return make_error("expected a URL such as https://sign-on.example.com/grant, but found {}",
+                      quote_text(text));
+  }
+  return std::string{text};
+}
+
+Result<void> publish_page_settings(PageSettings page, Site& site) {
+  if (page.camera_channels.empty()) {
+    page.camera_channels = {kDefaultCameraChannel};
+  }
+  if (make_channel_set(page.camera_channels).count() != page.camera_channels.size()) {
+    return make_error("camera_channel: a channel is repeated");
+  }
+  site.page_settings = nlohmann::json{
+      {"cameraChannels", page.camera_channels},
+      {"commandChannel", page.command_channel},
+      {"grantUrl",
+       page.grant_url}}.dump();
+  if (const auto origin = extract_origin(page.grant_url)) {
+    site.security_policy += "; connect-src 'self' " + *origin;
+  }
+  return {};
 }
 
 Result<void> complete_server_config(ServerConfig& server) {
@@ -80,8 +103,14 @@ daemon::SettingSpecs list_settings(ConsoleConfig& config) {
       {"robots", optional, store_value(config.robots_path, parse_file_path), "FILE",
        "The gateways' robots file, from which a page learns the robots of its grant; reloaded "
        "when it changes"},
-      {"page_settings", optional, store_value(server.site.page_settings, load_page_settings),
-       "FILE", "A JSON object with the page's channels, which anyone can read at /settings.json"},
+      {"camera_channel", any_number,
+       store_value(config.page.camera_channels, daemon::parse_channel_id), "ID",
+       "A camera for the page to show; the wall shows the first (default: 10)"},
+      {"command_channel", optional,
+       store_value(config.page.command_channel, daemon::parse_channel_id), "ID",
+       "Where the page sends the keyboard's and the gamepad's commands (default: 2)"},
+      {"grant_url", optional, store_value(config.page.grant_url, parse_grant_url), "URL",
+       "A sign-on service that answers GET URL?key=PUBLIC_KEY with a grant for the page"},
       {"max_pages", optional, store_integer(config.max_page_count, 1, 10'000), "N",
        "Further pages are refused as \"full\" (default: 256)"},
       {"workers", optional, store_integer(config.worker_count, 1, 64), "N",
@@ -99,7 +128,8 @@ Result<void> complete_config(ConsoleConfig& config) {
   RobotConfig& endpoint = config.station.endpoint;
   endpoint.private_key = generate_private_key();  // Only for the checks.
   auto robots = daemon::load_peers(config.robots_path, {});
-  return check_all(complete_server_config(config.server), daemon::complete_config(config.station),
+  return check_all(publish_page_settings(config.page, config.server.site),
+                   complete_server_config(config.server), daemon::complete_config(config.station),
                    daemon::load_issuers(config.issuers, endpoint.fleet_name), robots)
       .map([&] { config.robots = std::move(*robots); });
 }

@@ -6,10 +6,18 @@
 
 namespace mpdgram::console {
 
+/// What the built-in page reads from /settings.json.
+struct PageSettings {
+  std::vector<ChannelId> camera_channels;  ///< Empty: the default.
+  ChannelId command_channel = 2;
+  std::string grant_url;  ///< Empty without a sign-on service.
+};
+
 struct ConsoleConfig {
   /// What the pages' operators share. Each has a key and a state directory of its own.
   daemon::OperatorServiceConfig station;
   ServerConfig server{parse_socket_address("127.0.0.1:8080").value()};
+  PageSettings page;
   daemon::IssuerSettings issuers;
   std::filesystem::path robots_path;
   std::vector<Peer> robots;  ///< The content of `robots_path` at the start.

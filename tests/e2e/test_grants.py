@@ -193,6 +193,16 @@ def test_keys_with_one_name_have_separate_leases_and_logs(site: Site) -> None:
     assert site.fleet.run_command("reconcile", *directories).returncode == 0
 
 
+def test_operator_names_cause_at_the_one_gateway_that_refuses(site: Site) -> None:
+    site.gateways.append(site.fleet.start_gateway(f"--issuers={site.issuers_path}",
+                                                  "--audience=staging", name="gateway-2"))
+    daemon, console = site.start_console("alice")
+    site.drive_robot(console, b"command")
+    cause = "unauthorized: the grant is for another audience"
+    daemon.wait_for_log(f"{site.gateways[2].address}: handshake rejected ({cause}")
+    daemon.wait_for_peer(lambda peer: cause in str(peer["causes"]), "the status has the cause")
+
+
 def test_operator_refuses_grant_of_another_key(site: Site) -> None:
     key, other_key = site.fleet.create_key("alice"), site.fleet.create_key("bob")
     site.write_grant(other_key)

@@ -11,9 +11,8 @@
 
 namespace mpdgram::console {
 
-/// Of every response. The page runs no script but its own, and no other site can frame it.
-inline constexpr std::array<std::pair<const char*, const char*>, 4> kResponseHeaders{{
-    {"Content-Security-Policy", "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"},
+/// Of every response, with Site::security_policy.
+inline constexpr std::array<std::pair<const char*, const char*>, 3> kResponseHeaders{{
     {"X-Content-Type-Options", "nosniff"},
     {"Referrer-Policy", "no-referrer"},
     {"Cache-Control", "no-cache"},
@@ -22,6 +21,8 @@ inline constexpr std::array<std::pair<const char*, const char*>, 4> kResponseHea
 struct Site {
   std::vector<std::string> origins;  ///< Results of parse_origin.
   std::string page_settings = "{}";  ///< The content of /settings.json.
+  /// The page runs no script but its own, and no other site can frame it.
+  std::string security_policy = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'";
 };
 
 struct HttpRequest {

@@ -196,6 +196,7 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
     }
     response_.result(static_cast<unsigned>(status));
     response_.set(http::field::content_type, content_type);
+    response_.set("Content-Security-Policy", server_.config.site.security_policy);
     for (const auto& [name, value] : kResponseHeaders) {
       response_.set(name, value);
     }

@@ -74,7 +74,10 @@ void track_removed_paths(const Snapshot& previous, Snapshot& latest) {
   }
 }
 
-std::string describe_rejection(RejectionReason reason) {
+std::string describe_rejection(RejectionReason reason, GrantError grant_error) {
+  if (reason == RejectionReason::unauthorized && grant_error != GrantError::none) {
+    return fmt::format("unauthorized: {}", describe_grant_error(grant_error));
+  }
   if (reason == RejectionReason::unsupported_version) {
     return "unsupported_version: " + subflow::describe_wire_version();
   }
@@ -109,7 +112,7 @@ void ConnectionSnapshot::handle_event(const Event& event, std::string_view peer_
     }
   } else if (const auto* rejected = std::get_if<Rejected>(&event.detail)) {
     log_message(LogLevel::warning, "{}: handshake rejected ({})", peer_name,
-                describe_rejection(rejected->reason));
+                describe_rejection(rejected->reason, grant_error));
     rejection_reason = rejected->reason;
   } else if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
     log_message(reachability->is_reachable ? LogLevel::info : LogLevel::warning, "{}: {}",

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/datagram_counters.h"
+#include "base/grant_error.h"
 #include "base/link_usage.h"
 #include "base/robot_counters.h"
 #include "core/gateway/service_states.h"
@@ -50,7 +51,8 @@ struct ConnectionSnapshot {
   TimePoint change_time;                            ///< When `is_connected` last changed.
   std::optional<ResetReason> reset_reason;          ///< Of the latest connection that ended.
   std::optional<RejectionReason> rejection_reason;  ///< Of the latest handshake since then.
-  OutcomeCounters outcomes;                         ///< Of the latest connection.
+  GrantError grant_error = GrantError::none;  ///< The caller sets it before each Rejected event.
+  OutcomeCounters outcomes;                   ///< Of the latest connection.
 
   /// Updates the state, and logs `event` if it concerns the connection as a whole.
   void handle_event(const Event& event, std::string_view peer_name);
@@ -145,6 +147,7 @@ void add_counters(ChannelCounters& sum, const ChannelCounters& part);
 void subtract_counters(ChannelCounters& later, const ChannelCounters& earlier);
 
 /// Returns the name of `reason`, followed by its causes if it has several.
-[[nodiscard]] std::string describe_rejection(RejectionReason reason);
+[[nodiscard]] std::string describe_rejection(RejectionReason reason,
+                                             GrantError grant_error = GrantError::none);
 
 }  // namespace mpdgram::daemon

@@ -312,8 +312,8 @@ std::string describe_disconnection(TimePoint now, const PeerSnapshot& peer) {
   const ConnectionSnapshot& state = peer.state;
   std::string text = fmt::format("not connected for {} s", (now - state.change_time) / 1s);
   if (state.rejection_reason) {
-    return text +
-           fmt::format(" (handshake rejected: {})", describe_rejection(*state.rejection_reason));
+    return text + fmt::format(" (handshake rejected: {})",
+                              describe_rejection(*state.rejection_reason, state.grant_error));
   }
   if (state.reset_reason) {
     return text + fmt::format(" (reset: {})", to_string(*state.reset_reason));

@@ -8,8 +8,12 @@ void LinkMonitor::add_new_links() {
 
 void LinkMonitor::handle_event(const Event& event) {
   add_new_links();
-  states_[static_cast<std::size_t>(station_.get_link_id(event.peer))].handle_event(
-      event, station_.get_peer(event.peer)->name);
+  const LinkId link = station_.get_link_id(event.peer);
+  ConnectionSnapshot& state = states_[static_cast<std::size_t>(link)];
+  if (std::holds_alternative<Rejected>(event.detail)) {
+    state.grant_error = station_.get_link_status(link).grant_error;
+  }
+  state.handle_event(event, station_.get_peer(event.peer)->name);
   arrivals_.handle_event(event);
 }
 
