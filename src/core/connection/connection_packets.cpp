@@ -15,7 +15,8 @@ using wire::PacketType;
   const PathSlot slot = packet.source_port % kMaxSubflows;
   if (const Path* path = state_.paths.get_path(slot)) {
     path->machine.prefetch_state();
-    prefetch_members<&Path::receive_key, &Path::is_in_service>(*path);
+    path->receive_key.prefetch_state(packet.type == PacketType::data);
+    prefetch_members<&Path::routes, &Path::is_in_service>(*path);
   }
   if (packet.type == PacketType::data) {
     state_.transfer.prefetch_receive_state(slot);
@@ -173,7 +174,7 @@ std::optional<Transmit> Connection::poll_transfer(TimePoint now, std::span<std::
     return std::nullopt;
   }
   Path& path = *state_.paths.get_path(packet.slot);
-  prefetch_object(path.send_key);
+  path.send_key.prefetch_state(packet.datagram_sequence.has_value());
   subflow::PacketBuilder builder{
       path, {packet.datagram_sequence ? PacketType::data : PacketType::ack}, buffer};
   if (packet.datagram_sequence) {

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "base/prefetch.h"
 #include "core/crypto/openssl_aead.h"
 
 #ifdef MPDGRAM_USE_IPSEC_MB
@@ -22,6 +23,14 @@ class Aead {
   /// Reverses seal. If it returns false, the content of `message` is unspecified.
   [[nodiscard]] bool open(std::uint64_t counter, ByteView associated_data,
                           std::span<std::byte> message) const;
+
+  /// Reads no member, so it causes no cache miss of its own.
+  void prefetch_key([[maybe_unused]] bool has_payload) const {
+#ifdef MPDGRAM_USE_IPSEC_MB
+    IpsecMbGcm::prefetch_key(&implementation_, has_payload);
+#endif
+    prefetch_object(cipher_);
+  }
 
   [[nodiscard]] Cipher get_cipher() const { return cipher_; }
 

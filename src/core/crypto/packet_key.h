@@ -41,6 +41,8 @@ class PacketKey {
                : open_other_generation(number, packet, header_size);
   }
 
+  void prefetch_state(bool has_payload) const { aead_.prefetch_key(has_payload); }
+
  private:
   PacketKey(Cipher cipher, const Secret& subflow_secret);
 

@@ -89,7 +89,8 @@ class Session {
   }
   /// Gateway only: returns true once the robot has transmitted its last datagram.
   [[nodiscard]] bool has_peer_left() const {
-    return connection_.get_peer_phase().phase == wire::Phase::leaving;
+    // The first test usually saves a cache miss.
+    return !is_steady_ && connection_.get_peer_phase().phase == wire::Phase::leaving;
   }
   /// Gateway only: returns true once the last datagram of a robot that has left was taken or given
   /// up.
@@ -142,6 +143,12 @@ class Session {
   /// Has the same effect, if the input was a packet, a timeout, a read or send_batch. Between
   /// moves and control messages, it reads a few members instead of the whole control plane.
   void update_after_transfer(TimePoint now);
+  /// Returns true if a read at `now`, before the session's timeout, has caused no output and has
+  /// not changed that timeout, so that neither update_after_transfer nor a poll need follow.
+  [[nodiscard]] bool is_idle_after_read(TimePoint now) const {
+    return is_steady_ && !is_robot_ && !is_operator_ && !connection_.may_transmit(now) &&
+           !connection_.get_transfer().is_awaiting_datagrams();
+  }
   [[nodiscard]] TimePoint get_next_timeout() const;
   /// Prefetches the members outside the connection that a datagram's arrival and delivery need.
   void prefetch_state() const {

@@ -128,8 +128,9 @@ void SessionTable::abort_session(TimePoint now, ConnectionId id, ResetReason rea
   if (std::exchange(load.update_number, load_update_number_) != load_update_number_) {
     update_load_(entry.session, load);
   }
-  const bool is_excess =
-      live_entries_.size() > 1 && !load.packet_limiter.has_token(now, load.packet_limit);
+  const RateLimit limit = load.packet_limit;
+  const bool has_token = load.packet_limiter.has_token(now, limit);
+  const bool is_excess = !has_token && live_entries_.size() > 1;
   if (is_excess &&
       !(load.control_limiter.has_token(now, PeerLoad::kControlLimit) && is_control_packet(view))) {
     ++context_.totals.datagrams.dropped[static_cast<std::size_t>(DropReason::rate_limited)];
@@ -143,10 +144,10 @@ void SessionTable::abort_session(TimePoint now, ConnectionId id, ResetReason rea
   }
   if (!connection.handle_packet(now, packet, view)) {
     // Forged and replayed packets are not charged, or anybody could use up a peer's rate.
-    if (is_excess) {
+    if (has_token) {
+      load.packet_limiter.charge_tokens(now, limit, 1);
+    } else if (is_excess) {
       load.control_limiter.take_token(now, PeerLoad::kControlLimit);
-    } else {
-      load.packet_limiter.take_token(now, load.packet_limit);
     }
     if (view.header.type == wire::PacketType::data) {
       ++load.datagrams.count;
@@ -178,10 +179,7 @@ Importance SessionTable::get_importance(std::span<const std::byte> packet) const
   prefetched_packet_ = wire::peek_address(packet);
   prefetched_entry_ = find_entry(prefetched_packet_.connection_id);
   if (const Entry* entry = prefetched_entry_) {
-    prefetch_members<&Entry::position, &Entry::load>(*entry);
-    entry->session.prefetch_state();
-    entry->session.get_connection().prefetch_own_state(prefetched_packet_.type ==
-                                                       wire::PacketType::data);
+    entry->prefetch_state(prefetched_packet_.type == wire::PacketType::data);
   }
 }
 
@@ -201,14 +199,17 @@ void SessionTable::prefetch_session(ConnectionId id) const {
 }
 
 void SessionTable::handle_timeout(TimePoint now) {
-  while (timers_.get_first_time() <= now) {
+  for (bool is_first = true; timers_.get_first_time() <= now; is_first = false) {
     Entry& entry = *timers_.get_first_value();
     connection::Connection& connection = entry.session.get_connection();
-    prefetch_members<&Entry::position, &Entry::load>(entry);
-    entry.session.prefetch_state();
-    connection.prefetch_own_state(false);
+    if (is_first) {
+      entry.prefetch_state(false);
+    }
     set_timer(entry, kNever);
     connection.get_transfer().prefetch_paths();
+    if (timers_.get_first_time() <= now) {
+      timers_.get_first_value()->prefetch_state(false);
+    }
     connection.handle_timeout(now);
     schedule_transfer(now, entry);
   }
@@ -254,11 +255,17 @@ std::invoke_result_t<Read, Session&> SessionTable::read_next_session(TimePoint n
   for (std::size_t turn_count = receive_queue_.size(); turn_count > 0; --turn_count) {
     Entry& entry = receive_queue_.front();
     auto datagram = read(entry.session);
-    if (!datagram || ++turn_datagram_count_ >= turn_size || !entry.session.is_readable()) {
+    const bool is_readable = entry.session.is_readable();
+    if (!datagram || ++turn_datagram_count_ >= turn_size || !is_readable) {
       receive_queue_.pop_front();
       turn_datagram_count_ = 0;
     }
-    schedule_transfer(now, entry);
+    if (!is_readable && now < entry.expiry_time && now < entry.incident_check_time &&
+        entry.session.is_idle_after_read(now)) {
+      latest_input_time_ = now;
+    } else {
+      schedule_transfer(now, entry);
+    }
     if (datagram) {
       return datagram;
     }

@@ -156,6 +156,13 @@ class SessionTable {
   struct alignas(kCacheLineSize) Entry {
     Entry(TimePoint now, const SessionSetup& setup, SessionContext& context, RandomSource& random)
         : session(now, setup, context, random), incidents(session.get_id(), context.log) {}
+    /// See Connection::prefetch_own_state.
+    void prefetch_state(bool is_for_data) const {
+      prefetch_members<&Entry::position, &Entry::load>(*this);
+      session.prefetch_state();
+      session.get_connection().prefetch_own_state(is_for_data);
+    }
+
     Cursor position = 0;  ///< In `live_entries_`, or 0 if the session is not there.
     Hook transmit_hook;
     Hook receive_hook;

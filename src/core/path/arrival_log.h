@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/duration_math.h"
+#include "base/prefetch.h"
 #include "core/wire/transfer_options.h"
 
 namespace mpdgram::path {
@@ -30,6 +31,8 @@ class ArrivalLog {
 
   [[nodiscard]] bool has_unreported() const { return first_unrepeated_ < end_; }
   [[nodiscard]] TimePoint get_due_time() const { return due_time_; }
+  /// Leaves out the arrival times, which an arrival only writes.
+  void prefetch_state() const { prefetch_object(first_unrepeated_); }
 
  private:
   /// Indexed by the packet number modulo the size. kDistantPast for a packet that has not arrived.

@@ -14,15 +14,6 @@ Duration compute_offset(TimePoint local_time, PeerTime peer_time) {
 
 }  // namespace
 
-PeerTime PeerClock::expand_peer_timestamp(TimePoint now, wire::Timestamp timestamp) {
-  const PeerTime time = expand_timestamp(
-      timestamp, estimation::to_peer_time(now, offset_.value_or(Duration::zero())));
-  if (!offset_) {
-    offset_ = estimation::subtract_clocks(time, now);
-  }
-  return time;
-}
-
 bool PeerClock::add_sample(TimePoint now, PeerTime time) {
   if (has_sample() && time <= get_proven_lower_bound(now)) {
     return false;

@@ -42,7 +42,14 @@ class PeerClock {
   static constexpr double kMaxDrift = 500e-6;
 
   /// Unwraps a timestamp that the peer took shortly before `now`.
-  [[nodiscard]] PeerTime expand_peer_timestamp(TimePoint now, wire::Timestamp timestamp);
+  [[nodiscard]] PeerTime expand_peer_timestamp(TimePoint now, wire::Timestamp timestamp) {
+    const PeerTime time = expand_timestamp(
+        timestamp, estimation::to_peer_time(now, offset_.value_or(Duration::zero())));
+    if (!offset_) {
+      offset_ = estimation::subtract_clocks(time, now);
+    }
+    return time;
+  }
   /// Records that the peer's clock reads at least `time` at `now`. Returns true if that proves a
   /// step.
   bool add_sample(TimePoint now, PeerTime time);

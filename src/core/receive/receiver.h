@@ -39,8 +39,10 @@ class Receiver {
   void stop_receiving();
 
   [[nodiscard]] bool is_readable() const { return buffer_.is_readable(); }
+  /// Returns false if no datagram is known to be missing, and no message is stored.
+  [[nodiscard]] bool is_waiting() const { return buffer_.is_waiting() || !reassembler_.is_empty(); }
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return buffer_.is_waiting() || !reassembler_.is_empty() ? get_wait_timeout() : kNever;
+    return is_waiting() ? get_wait_timeout() : kNever;
   }
 
   /// Returns how many datagrams were lost or late, without those that were taken and then dropped.

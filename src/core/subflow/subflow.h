@@ -51,7 +51,7 @@ struct Subflow {
   MtuProber mtu;
   StateMachine machine;
   crypto::PacketKey send_key;
-  // Each received packet needs the members below, which are prefetched together.
+  // Each received packet needs the members below.
   crypto::PacketKey receive_key;
   RouteValidator routes;
   SubflowIdentity identity;
