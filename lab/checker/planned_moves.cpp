@@ -192,7 +192,8 @@ std::vector<PlannedMoveLoss> find_planned_move_losses(const TakeoverHistory& his
                                                       const Lifecycle& lifecycle,
                                                       const scenario::Scenario& scenario) {
   std::vector<PlannedMoveLoss> losses;
-  if (scenario.gateway_capacity_pps != emulation::kUnlimitedRate ||
+  if (std::min(scenario.gateway_capacity_pps, scenario.gateway_ingress_pps) !=
+          emulation::kUnlimitedRate ||
       !std::ranges::all_of(scenario.paths, is_lossless)) {
     return losses;
   }

@@ -121,7 +121,8 @@ void PromiseWindows::add_process_faults(const scenario::Scenario& scenario, std:
            until ? traffic_start_ + *until + kRecoveryTime : history::kEndOfTime});
     }
   }
-  if (scenario.gateway_capacity_pps != emulation::kUnlimitedRate) {
+  if (std::min(scenario.gateway_capacity_pps, scenario.gateway_ingress_pps) !=
+      emulation::kUnlimitedRate) {
     process_faults_.push_back({traffic_start_, history::kEndOfTime});
   }
   if (const auto start = scenario::get_late_start(scenario, robot)) {

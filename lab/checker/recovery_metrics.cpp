@@ -23,24 +23,13 @@ struct AffectedRobots {
   std::size_t unrecovered_count = 0;
 };
 
-bool has_driver(const scenario::Scenario& scenario, std::size_t robot) {
-  return std::ranges::any_of(scenario.operators, [&](const scenario::Operator& entry) {
-    return !entry.is_observer && entry.robots.contains(robot);
-  });
-}
-
-nlohmann::ordered_json describe_recovery(const scenario::Scenario& scenario, Duration time,
-                                         AffectedRobots& robots) {
+nlohmann::ordered_json describe_recovery(Duration time, AffectedRobots& robots) {
   std::ranges::stable_sort(robots.recovered, std::greater{},
                            [](const RobotRecovery& entry) { return entry.recovery.delay; });
   std::vector<double> delays;
-  std::vector<double> driven_delays;
   auto slowest = nlohmann::ordered_json::array();
   for (const auto& [robot, recovery] : robots.recovered) {
     delays.push_back(to_milliseconds(recovery.delay));
-    if (has_driver(scenario, robot)) {
-      driven_delays.push_back(delays.back());
-    }
     if (slowest.size() < kSlowestRobotCount) {
       slowest.push_back({{"robot", robot}, {"gateway", recovery.gateway}, {"ms", delays.back()}});
     }
@@ -50,7 +39,6 @@ nlohmann::ordered_json describe_recovery(const scenario::Scenario& scenario, Dur
           {"robots", delays.size() + robots.unrecovered_count},
           {"unrecovered", robots.unrecovered_count},
           {"delay_ms", describe_quantiles(delays, quantiles)},
-          {"driven_delay_ms", describe_quantiles(driven_delays, quantiles)},
           {"slowest", std::move(slowest)}};
 }
 
@@ -77,7 +65,7 @@ nlohmann::ordered_json list_recoveries(const scenario::Scenario& scenario,
   }
   auto recoveries = nlohmann::ordered_json::array();
   for (auto& [time, affected_robots] : robots_by_time) {
-    recoveries.push_back(describe_recovery(scenario, time, affected_robots));
+    recoveries.push_back(describe_recovery(time, affected_robots));
   }
   return recoveries;
 }

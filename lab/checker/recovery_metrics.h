@@ -9,7 +9,7 @@
 namespace mpdgram::checker {
 
 /// Returns the report's `recoveries`: for each time at which events start on gateways, how long
-/// their robots took to deliver again, and which were the slowest.
+/// their robots without operators took to deliver again, and which were the slowest.
 [[nodiscard]] nlohmann::ordered_json list_recoveries(const scenario::Scenario& scenario,
                                                      std::span<const RobotTraffic> robots);
 

@@ -92,6 +92,7 @@ void read_changes(TableReader& table, LoadContext& context, const Scenario& scen
   } else if (event.gateway) {
     GatewaySettings& settings = event.gateway_settings;
     settings.capacity_pps = table.read_number("capacity_pps", kCapacityLimitsPps);
+    settings.ingress_pps = table.read_number("ingress_pps", kCapacityLimitsPps);
     settings.application =
         table.read_enum<ApplicationState>("application", {"reading", "absent", "stalled"});
     settings.is_disk_full = table.read_enum<bool>("disk", {"working", "full"});
@@ -100,7 +101,8 @@ void read_changes(TableReader& table, LoadContext& context, const Scenario& scen
       settings.loss_percent = {loss_percent, loss_percent};
       restrict_direction(table, settings.loss_percent);
     }
-    if (settings.capacity_pps || settings.application || settings.is_disk_full || loss_percent) {
+    if (settings.capacity_pps || settings.ingress_pps || settings.application ||
+        settings.is_disk_full || loss_percent) {
       event.kind = EventKind::change_gateway;
     }
   }

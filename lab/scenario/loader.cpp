@@ -254,6 +254,8 @@ Scenario read_top_level(TableReader& root, const std::filesystem::path& path) {
   scenario.gateway_worker_count = root.read_count("gateway_workers", 1, kMaxGatewayWorkerCount);
   scenario.gateway_capacity_pps = root.read_number("gateway_capacity_pps", kCapacityLimitsPps)
                                       .value_or(scenario.gateway_capacity_pps);
+  scenario.gateway_ingress_pps = root.read_number("gateway_ingress_pps", kCapacityLimitsPps)
+                                     .value_or(scenario.gateway_ingress_pps);
   scenario.deadline = read_lifetime(root, "deadline_ms").value_or(scenario.deadline);
   scenario.lease_duration = root.read_duration("lease_ms", {1000, 60'000});
   scenario.clock_offset = root.read_duration("clock_offset_ms", {0, 1e11}).value_or(Duration{});

@@ -190,6 +190,7 @@ enum class ApplicationState : std::uint8_t { reading, absent, stalled };
 /// The keys of an event on a gateway's machine.
 struct GatewaySettings {
   std::optional<double> capacity_pps;
+  std::optional<double> ingress_pps;
   PerDirection<std::optional<double>> loss_percent;
   std::optional<ApplicationState> application;
   std::optional<bool> is_disk_full;
@@ -253,6 +254,7 @@ struct Scenario {
   std::uint32_t configured_gateway_count = 1;
   std::optional<std::uint32_t> gateway_worker_count;
   double gateway_capacity_pps = emulation::kUnlimitedRate;  ///< Of each worker.
+  double gateway_ingress_pps = emulation::kUnlimitedRate;
   Duration deadline = kDefaultLifetime;
   std::optional<Duration> lease_duration;
   Duration clock_offset{};

@@ -217,10 +217,12 @@ emulation::Schedule<GatewayConditions> make_gateway_schedule(const Scenario& sce
         return event.kind == EventKind::change_gateway && event.gateway == gateway;
       },
       [&](ActiveEvents events) {
-        GatewayConditions conditions{.capacity_pps = scenario.gateway_capacity_pps};
+        GatewayConditions conditions{.capacity_pps = scenario.gateway_capacity_pps,
+                                     .ingress_pps = scenario.gateway_ingress_pps};
         for (const Event* event : events) {
           const GatewaySettings& settings = event->gateway_settings;
           conditions.capacity_pps = settings.capacity_pps.value_or(conditions.capacity_pps);
+          conditions.ingress_pps = settings.ingress_pps.value_or(conditions.ingress_pps);
           conditions.application = settings.application.value_or(conditions.application);
           conditions.is_disk_full = settings.is_disk_full.value_or(conditions.is_disk_full);
           for (const Direction direction : emulation::kDirections) {

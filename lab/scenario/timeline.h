@@ -52,6 +52,7 @@ struct RobotSettings {
 /// The state of a gateway's machine at one time.
 struct GatewayConditions {
   double capacity_pps = emulation::kUnlimitedRate;  ///< Of each worker.
+  double ingress_pps = emulation::kUnlimitedRate;
   PerDirection<double> loss_ratio{};
   ApplicationState application = ApplicationState::reading;
   bool is_disk_full = false;

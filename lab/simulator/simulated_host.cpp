@@ -75,6 +75,11 @@ void SimulatedHost::run_window(history::TrueTime window_end) {
     shard_.now = boot_time_;
     start_process();
   }
+  if (id_.role == history::ProcessRole::gateway && traffic_start_) {
+    ingress_queue_.delay_arrivals(arrivals_,
+                                  conditions_.get_value(window_end - *traffic_start_).ingress_pps,
+                                  TimePoint{window_end});
+  }
   auto arrival = arrivals_.begin();
   const auto get_arrival_time = [&] {
     return arrival == arrivals_.end() ? history::kEndOfTime : (*arrival)->time.time_since_epoch();

@@ -7,6 +7,7 @@
 
 #include "lab/history/history.h"
 #include "lab/scenario/timeline.h"
+#include "lab/simulator/ingress_queue.h"
 #include "lab/simulator/simulated_worker.h"
 
 namespace mpdgram::simulator {
@@ -92,6 +93,7 @@ class SimulatedHost {
   application::TakeoverProcess takeover_;
   std::deque<SimulatedWorker> workers_;  ///< Empty while no process runs.
   std::vector<emulation::Packet*> arrivals_;
+  IngressQueue ingress_queue_;
   history::TrueTime wake_time_ = history::kEndOfTime;
   history::TrueTime next_action_time_ = history::kEndOfTime;
   history::TrueTime boot_time_{};

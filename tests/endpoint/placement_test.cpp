@@ -92,6 +92,24 @@ TEST(WideSearchTest, FindsTheOnlySurvivorOfTheLargestListWithinTwentySeconds) {
   EXPECT_LE(measure_search_time(kMaxGatewayListSize, 1, 1), 20s);
 }
 
+TEST(WideSearchTest, PingsNoFurtherGatewaysAfterAnAnswer) {
+  TestFleet fleet{{.gateway_count = 30}};
+  fleet.start_all();
+  fleet.start_traffic(10ms);
+  fleet.run_for(2s);
+  const std::size_t failed_index = fleet.robots[0].get_gateway_index();
+  std::set<std::size_t> pinged_indices;
+  fleet.filter = [&](const TestPacket& packet) {
+    if (handshake::is_ping(packet.parse())) {
+      pinged_indices.insert(packet.get_gateway_index());
+    }
+    return packet.get_gateway_index() != failed_index;
+  };
+  fleet.run_for(350ms);
+  ASSERT_NE(fleet.robots[0].get_gateway_index(), failed_index);
+  EXPECT_THAT(pinged_indices, testing::SizeIs(testing::Le(8)));
+}
+
 TEST(PingTest, ReplyIsNoLargerThanPingAndDrainingGatewaySendsNone) {
   TestFleet fleet;
   fleet.start_all();
@@ -144,6 +162,18 @@ TEST_F(NearnessTest, RobotsUseOnlyNearGatewaysAlthoughTheOthersAreEmpty) {
     EXPECT_THAT(fleet.gateways[index].find_events<Connected>(), testing::IsEmpty());
   }
   EXPECT_EQ(count_near_robots(), fleet.robots.size());
+}
+
+TEST_F(NearnessTest, QueueDuringFirstSurveyDoesNotMakeGatewaysFar) {
+  fleet.robots[0].config.policy.weight = 1;
+  fleet.start_traffic(50ms);
+  fleet.start_all(1500ms);
+  ASSERT_EQ(count_near_robots(), fleet.robots.size());
+  for (TestGateway& gateway : fleet.gateways) {
+    gateway.extra_delay = {};
+  }
+  fleet.run_for(30s);
+  EXPECT_LE(count_near_robots(), 4U);
 }
 
 TEST_F(NearnessTest, RobotsThatStartDuringAnOutageMoveNearerAfterIt) {

@@ -120,7 +120,6 @@ TEST(SimulatorTest, RecoveryListsRobotsOfKilledGateway) {
   EXPECT_NEAR(recovery["delay_ms"]["max"], report["reconnect_max_ms"], 0.001);
   EXPECT_EQ(recovery["slowest"][0]["ms"], recovery["delay_ms"]["max"]);
   EXPECT_EQ(recovery["slowest"][0]["gateway"], 1);
-  EXPECT_TRUE(recovery["driven_delay_ms"]["max"].is_null());
 }
 
 TEST(SimulatorTest, DrainMovesRobotsWithoutLoss) {

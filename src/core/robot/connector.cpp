@@ -241,7 +241,9 @@ SearchCause Connector::determine_cause(TimePoint now) {
     return SearchCause::disconnected;
   }
   if (const auto& request = current->get_connection().get_move_request()) {
-    policy_.handle_move_request(now, *request);
+    if (request->cause != wire::MoveCause::imbalance || !placement_.is_confirming_return()) {
+      policy_.handle_move_request(now, *request);
+    }
     sessions_.modify_session(now, current_id_, [](endpoint::Session& session) {
       session.get_connection().clear_move_request();
     });

@@ -47,6 +47,10 @@ std::optional<std::vector<DistanceSample>> DistanceSurvey::handle_timeout(TimePo
   if (std::vector<DistanceSample> samples = list_samples();
       round_count_ == kMaxSurveyRoundCount ||
       (round_count_ >= kMinSurveyRoundCount && is_single_tier(samples))) {
+    const Duration link_rtt = get_link_rtt();
+    for (DistanceSample& sample : samples) {
+      sample.distance += link_rtt;
+    }
     stop();
     return samples;
   }
@@ -82,6 +86,11 @@ std::vector<DistanceSample> DistanceSurvey::list_samples() const {
     samples.push_back({answer.gateway, answer.rtt - min_rtts.at(answer.round)});
   }
   return samples;
+}
+
+Duration DistanceSurvey::get_link_rtt() const {
+  return answers_.empty() ? Duration{}
+                          : std::ranges::min(answers_, {}, &GatewayPinger::Answer::rtt).rtt;
 }
 
 bool DistanceSurvey::is_single_tier(std::span<const DistanceSample> samples) const {

@@ -16,6 +16,7 @@ class DistanceSurvey {
   void start(TimePoint now, PathId path_id);
   void stop();
   [[nodiscard]] bool is_active() const { return round_time_ != kNever; }
+  [[nodiscard]] PathId get_path_id() const { return path_id_; }
 
   void handle_packet(const ReceivedPacket& packet, const wire::PacketView& view);
   /// Returns the samples when the survey ends.
@@ -28,7 +29,10 @@ class DistanceSurvey {
  private:
   /// Returns up to two gateways of each zone, and other ones in each round.
   [[nodiscard]] std::vector<PeerId> list_targets() const;
+  /// Returns by how much each answer exceeded the shortest round trip of its round.
   [[nodiscard]] std::vector<DistanceSample> list_samples() const;
+  /// Returns the shortest round trip of all rounds.
+  [[nodiscard]] Duration get_link_rtt() const;
   /// Returns true if `samples` show without doubt that all zones are in one tier.
   [[nodiscard]] bool is_single_tier(std::span<const DistanceSample> samples) const;
 

@@ -194,6 +194,10 @@ Result<std::optional<endpoint::SessionSetup>, DropReason> GatewaySearch::handle_
 void GatewaySearch::handle_ping_reply(TimePoint now, const ReceivedPacket& packet,
                                       const wire::PacketView& view) {
   const auto gateway = scan_.handle_packet(now, packet, view);
+  // Robots fail over together, and their wide waves would exceed all other packets at a survivor.
+  if (gateway && !goal_.pings_first) {
+    scan_.postpone_waves(now + kSilentCandidateDelay);
+  }
   if (!gateway || !is_active()) {
     return;
   }

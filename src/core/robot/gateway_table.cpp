@@ -65,8 +65,35 @@ void GatewayTable::set_gateways(std::span<const KnownGateway> gateways) {
 }
 
 void GatewayTable::set_distances(std::vector<DistanceSample> samples) {
-  samples_ = std::move(samples);
+  surveys_.clear();
+  refine_distances(std::move(samples));
+}
+
+void GatewayTable::refine_distances(std::vector<DistanceSample> samples) {
+  if (surveys_.size() == kMaxSurveyCount) {
+    surveys_.erase(surveys_.begin());
+  }
+  surveys_.push_back(std::move(samples));
   update_locations();
+}
+
+bool GatewayTable::has_far_zones() const {
+  return std::ranges::any_of(
+      locations_, [](const Location& location) { return location.distance && location.tier > 0; });
+}
+
+std::map<std::size_t, Duration> GatewayTable::compute_medians(
+    std::span<const DistanceSample> samples) const {
+  std::map<std::size_t, std::vector<Duration>> zone_samples;
+  for (const auto& [gateway, distance] : samples) {
+    zone_samples[get_location(gateway).zone].push_back(distance);
+  }
+  std::map<std::size_t, Duration> medians;
+  for (auto& [zone, distances] : zone_samples) {
+    std::ranges::sort(distances);
+    medians[zone] = distances[(distances.size() - 1) / 2];
+  }
+  return medians;
 }
 
 void GatewayTable::update_locations() {
@@ -78,14 +105,18 @@ void GatewayTable::update_locations() {
                                  ? index
                                  : zones.try_emplace({region, zone}, index).first->second;
   }
-  std::map<std::size_t, std::vector<Duration>> zone_samples;
-  for (const auto& [gateway, distance] : samples_) {
-    zone_samples[get_location(gateway).zone].push_back(distance);
+  std::map<std::size_t, Duration> lowest_medians;
+  for (auto survey = surveys_.rbegin(); survey != surveys_.rend(); ++survey) {
+    for (const auto& [zone, median] : compute_medians(*survey)) {
+      if (survey == surveys_.rbegin() || lowest_medians.contains(zone)) {
+        Duration& lowest = lowest_medians.try_emplace(zone, median).first->second;
+        lowest = std::min(lowest, median);
+      }
+    }
   }
   std::multimap<Duration, std::size_t> medians;
-  for (auto& [zone, distances] : zone_samples) {
-    std::ranges::sort(distances);
-    medians.emplace(distances[(distances.size() - 1) / 2], zone);
+  for (const auto& [zone, median] : lowest_medians) {
+    medians.emplace(median, zone);
   }
   unsigned tier_count = 0;
   Duration tier_end = Duration::min();
@@ -94,7 +125,7 @@ void GatewayTable::update_locations() {
       tier_end = distance + kNearMargin;
       ++tier_count;
     }
-    locations_[zone] = {zone, distance, tier_count - 1};
+    locations_[zone] = {zone, distance - medians.begin()->first, tier_count - 1};
   }
   for (Location& location : locations_) {
     location = locations_[location.zone];

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -19,7 +20,7 @@ struct KnownGateway {
   membership::Placement placement;
 };
 
-/// By how much the round trip to `gateway` exceeded the shortest one of the same round of pings.
+/// The round trip to `gateway`, as if the link had had the same delay in all rounds of a survey.
 struct DistanceSample {
   PeerId gateway{};
   Duration distance{};
@@ -41,13 +42,21 @@ class GatewayTable {
  public:
   /// The distances of a tier differ by at most this.
   static constexpr Duration kNearMargin = std::chrono::milliseconds{12};
+  /// refine_distances forgets older surveys.
+  static constexpr std::size_t kMaxSurveyCount = 4;
 
   GatewayTable(const PublicKey& robot_key, std::span<const Peer> members);
 
   /// `gateways` must start with the identities that the table already has.
   void set_gateways(std::span<const KnownGateway> gateways);
-  /// Replaces the previous measurement. A zone's distance is the median of its samples.
+  /// Replaces the previous surveys. A zone's distance is the median of its samples.
   void set_distances(std::vector<DistanceSample> samples);
+  /// Adds a survey on the same path. A queue before a gateway can only add delay, so a zone that
+  /// has answered this survey gets its lowest median.
+  void refine_distances(std::vector<DistanceSample> samples);
+  [[nodiscard]] std::size_t get_survey_count() const { return surveys_.size(); }
+  /// Returns true if the zones that have a distance are in several tiers.
+  [[nodiscard]] bool has_far_zones() const;
 
   [[nodiscard]] std::size_t size() const { return identities_.size(); }
   /// The result stays valid for the life of the table.
@@ -55,11 +64,11 @@ class GatewayTable {
   [[nodiscard]] const membership::Placement& get_placement(PeerId gateway) const {
     return placements_.at(static_cast<std::size_t>(gateway));
   }
-  /// Returns nothing if the zone of `gateway` has no sample.
+  /// Returns the excess over the nearest zone, or nothing if the zone of `gateway` has no sample.
   [[nodiscard]] std::optional<Duration> get_distance(PeerId gateway) const {
     return get_location(gateway).distance;
   }
-  [[nodiscard]] bool has_distances() const { return !samples_.empty(); }
+  [[nodiscard]] bool has_distances() const { return !surveys_.empty(); }
   /// Returns true if `first` is so much nearer than `second` that a move is worthwhile.
   [[nodiscard]] bool is_nearer(PeerId first, PeerId second) const;
   [[nodiscard]] unsigned get_tier(PeerId gateway) const { return get_location(gateway).tier; }
@@ -91,12 +100,15 @@ class GatewayTable {
   [[nodiscard]] const Location& get_location(PeerId gateway) const {
     return locations_.at(static_cast<std::size_t>(gateway));
   }
+  /// Returns the median of each zone that has `samples`.
+  [[nodiscard]] std::map<std::size_t, Duration> compute_medians(
+      std::span<const DistanceSample> samples) const;
   void update_locations();
 
   PublicKey robot_key_;
   std::deque<Peer> identities_;
   std::vector<membership::Placement> placements_;
-  std::vector<DistanceSample> samples_;
+  std::vector<std::vector<DistanceSample>> surveys_;
   std::vector<Location> locations_;
   std::vector<PeerId> members_;
   std::vector<PeerId> fallbacks_;

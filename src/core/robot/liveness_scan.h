@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <set>
 
 #include "base/rate_limiter.h"
@@ -25,6 +26,8 @@ class LivenessScan {
   void start_after_alarm(TimePoint alarm_time, Duration answer_timeout, PeerId current_gateway);
   /// Sends the next wave of an active scan at `now`, and restarts the backoff.
   void restart(TimePoint now);
+  /// Sends no wave before `time`.
+  void postpone_waves(TimePoint time) { wave_time_ = std::max(wave_time_, time); }
   void stop();
   [[nodiscard]] bool is_active() const { return wave_time_ != kNever; }
 

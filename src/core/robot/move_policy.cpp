@@ -85,15 +85,18 @@ SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& ses
                            has_permanent_standby ? kProbeSensitivity : kHandshakeSensitivity);
   if (migration_offer_ || now >= congestion_check_time_) {
     congestion_check_time_ = now + kCongestionCheckInterval;
-    if (session.get_connection().get_transfer().is_congested(now)) {
-      congestion_end_time_ = now + kCongestionMemory;
-    }
+    const std::size_t path_count =
+        session.get_connection().get_transfer().count_congested_paths(now);
+    congestion_end_time_ = path_count > 0 ? now + kCongestionMemory : congestion_end_time_;
+    common_queue_end_time_ = path_count > 1 ? now + kCongestionMemory : common_queue_end_time_;
   }
-  // During congestion, a new connection would take the queue for its path's base delay.
+  // A move costs a congested path latency and fairness. But a queue on several paths may be the
+  // gateway's own, which it cannot see, and which only moves can end.
+  const bool is_path_congested = now < congestion_end_time_ && now >= common_queue_end_time_;
   if (silence_.is_silent() || is_draining_ || is_busy || now >= migration_offer_expiry_time_ ||
       (migration_offer_ && migration_offer_->cause != wire::MoveCause::fault &&
        migration_offer_->cause != wire::MoveCause::loss &&
-       ((session.is_driven() && !is_moving_nearer()) || now < congestion_end_time_))) {
+       ((session.is_driven() && !is_moving_nearer()) || is_path_congested))) {
     migration_offer_.reset();
   }
   if (silence_.is_silent()) {

@@ -69,6 +69,7 @@ class MovePolicy {
   TimePoint migration_offer_expiry_time_;
   TimePoint congestion_check_time_ = kDistantPast;
   TimePoint congestion_end_time_ = kDistantPast;
+  TimePoint common_queue_end_time_ = kDistantPast;
   wire::ServiceSet failing_services_ = 0;
   TimePoint fault_offer_time_ = kNever;
   TimePoint fault_time_;  ///< When `failing_services_` last gained a member.

@@ -15,6 +15,11 @@ constexpr Duration kSurveyInterval = 10min;
 constexpr Duration kMinSurveyInterval = 60s;
 /// A survey without any answer is repeated after this time.
 constexpr Duration kSurveyRetryDelay = 5s;
+/// A zone may seem far because of a queue, above all when a whole fleet has just connected. So the
+/// survey is repeated after this jittered time, which triples. No robot moves before the second.
+constexpr Duration kFirstRefinementDelay = 2s;
+/// A survey refines the previous ones if it ends within this time of them.
+constexpr Duration kMaxRefinementDelay = 50s;
 /// The interval of the checks doubles from the first value to the second.
 constexpr Duration kMinCheckInterval = 400ms;
 constexpr Duration kMaxCheckInterval = 4s;
@@ -119,14 +124,23 @@ void PlacementMonitor::update_survey(TimePoint now, const endpoint::Session& cur
   if (!samples) {
     return;
   }
-  survey_end_time_ = now;
-  const Duration interval = samples->empty() ? kSurveyRetryDelay : kSurveyInterval;
-  survey_time_ = now + interval + random_.draw_duration(interval);
+  Duration interval = kSurveyRetryDelay;
   if (!samples->empty()) {
-    gateways_.set_distances(std::move(*samples));
+    if (std::exchange(surveyed_path_id_, survey_.get_path_id()) == survey_.get_path_id() &&
+        now < survey_end_time_ + kMaxRefinementDelay) {
+      gateways_.refine_distances(std::move(*samples));
+    } else {
+      gateways_.set_distances(std::move(*samples));
+      refinement_delay_ = kFirstRefinementDelay;
+    }
+    interval = gateways_.has_far_zones() && 2 * refinement_delay_ < kMaxRefinementDelay
+                   ? std::exchange(refinement_delay_, 3 * refinement_delay_)
+                   : kSurveyInterval;
     check_interval_ = kMinCheckInterval;
     check_time_ = now;
   }
+  survey_end_time_ = now;
+  survey_time_ = now + interval + random_.draw_duration(interval);
 }
 
 PlacementMonitor::Advice PlacementMonitor::finish_check(TimePoint now) {
@@ -145,7 +159,7 @@ PlacementMonitor::Advice PlacementMonitor::finish_check(TimePoint now) {
   } else if (return_time_ == kNever) {
     return_time_ = now + draw_hold_time();
   }
-  if (now >= return_time_) {
+  if (now >= return_time_ && !is_confirming_return()) {
     // A move ends this wait, so it matters only if the robot stays.
     return_time_ = now + std::max(draw_hold_time(), kMinHoldTime);
     return Advice::move_nearer;

@@ -27,6 +27,10 @@ class PlacementMonitor {
   /// `current` is the session of the latest observe_sessions.
   [[nodiscard]] Advice handle_timeout(TimePoint now, const endpoint::Session& current);
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
+  /// Returns true if the robot will move nearer once a second survey agrees.
+  [[nodiscard]] bool is_confirming_return() const {
+    return return_time_ != kNever && gateways_.get_survey_count() < 2;
+  }
   [[nodiscard]] TimePoint get_next_timeout() const {
     return current_gateway_ ? std::min({survey_time_, survey_.get_next_timeout(), check_time_})
                             : kNever;
@@ -47,6 +51,8 @@ class PlacementMonitor {
   std::optional<PeerId> standby_gateway_;
   TimePoint survey_time_ = kNever;
   TimePoint survey_end_time_ = kDistantPast;  ///< Of the latest survey.
+  std::optional<PathId> surveyed_path_id_;
+  Duration refinement_delay_{};
   TimePoint check_time_ = kNever;
   Duration check_interval_{};
   unsigned check_count_ = 0;

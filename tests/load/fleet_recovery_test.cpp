@@ -1,0 +1,42 @@
+// A fleet returns to balance after an overload that its gateways cannot see.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include "lab/checker/report.h"
+#include "lab/scenario/loader.h"
+#include "lab/simulator/simulator.h"
+
+namespace mpdgram::simulator {
+namespace {
+
+/// 60 robots send 100 datagrams per second each to three gateways, over lossless paths.
+nlohmann::ordered_json simulate_three_gateways(std::string_view keys) {
+  const std::string text = fmt::format(R"(
+    robots = 60
+    gateways = 3
+    traffic = [{{rate_pps = 100, burst = 2}}]
+    path = [{{name = "a", delay_ms = 12}}, {{name = "b", delay_ms = 20}}]
+    {})",
+                                       keys);
+  auto report =
+      simulate_scenario(scenario::parse_scenario(text, "ingress.toml").value(), {.thread_count = 1})
+          .value();
+  EXPECT_EQ(checker::count_violations(report), 0) << checker::format_summary(report);
+  return report;
+}
+
+TEST(FleetRecoveryTest, RobotsLeaveGatewaysWhoseIngressIsCongested) {
+  auto report = simulate_three_gateways(R"(
+    duration_s = 20
+    warmup_s = 16
+    gateway_ingress_pps = 3200
+    event = [{at_s = 0, until_s = 3, gateway = 0, action = "kill"}])");
+  EXPECT_GT(report["timeline"][40]["refused"], 0);
+  EXPECT_GE(report["on_time_ratio"], 0.99);
+  EXPECT_LE(report["gateway_load_imbalance"], 1.3);
+}
+
+}  // namespace
+}  // namespace mpdgram::simulator
