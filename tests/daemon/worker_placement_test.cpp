@@ -71,13 +71,22 @@ TEST_F(WorkerPlacementTest, ThreeOverrunsOfEachThreadGiveEveryWorkerItsOwn) {
 
 TEST_F(WorkerPlacementTest, ThreadCountFollowsLoadAndThenStays) {
   for (const auto& [load, expected_count] :
-       {std::pair{0.15, 2}, {0.3, 4}, {0.7, 8}, {0.2, 4}, {0.1, 2}, {0.01, 1}}) {
+       {std::pair{0.15, 2}, {0.3, 4}, {0.7, 8}, {0.3, 4}, {0.15, 2}, {0.08, 1}}) {
     SCOPED_TRACE(load);
     worker_loads.assign(kWorkerCount, load);
     run_for(600ms);
     EXPECT_EQ(list_active_threads().size(), expected_count);
     EXPECT_EQ(run_for(10s), 0);
   }
+}
+
+TEST_F(WorkerPlacementTest, MergesThatFailBecomeRareAndDelayNoSafeOne) {
+  worker_loads.assign(kWorkerCount, 0.105);  // Two threads need 0.94, and one 0.89.
+  run_for(20s);
+  EXPECT_THAT(run_for(64s), testing::AllOf(testing::Ge(18), testing::Le(20)));
+  worker_loads.assign(kWorkerCount, 0.05);
+  run_for(400ms);
+  EXPECT_EQ(list_active_threads().size(), 1);
 }
 
 TEST_F(WorkerPlacementTest, BusyWorkerGetsThreadOfItsOwn) {

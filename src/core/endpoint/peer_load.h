@@ -25,6 +25,7 @@ struct PeerLoad {
   RateLimiter control_limiter;
   std::uint32_t update_number = 0;  ///< Of the latest SessionTable::update_loads that it has had.
   std::uint8_t weight = 1;  ///< At the latest datagram. A sweep then reads nothing but this object.
+  bool is_low_latency = false;  ///< Likewise.
   bool is_limited = false;
   bool is_flooding = false;
   Meter datagrams;

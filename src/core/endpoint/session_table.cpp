@@ -152,6 +152,7 @@ void SessionTable::abort_session(TimePoint now, ConnectionId id, ResetReason rea
     if (view.header.type == wire::PacketType::data) {
       ++load.datagrams.count;
       load.weight = connection.get_transfer().get_weight();
+      load.is_low_latency = connection.get_transfer().get_profile() == Profile::low_latency;
       load.high_priority_datagrams.count += load.is_limited && is_control_packet(view) ? 1 : 0;
       ++datagram_count_;
     }

@@ -21,13 +21,15 @@ enum class TickMode : std::uint8_t {
 /// estimates exact while packets wait for the tick. See journal/shared-threads.md.
 class TickPolicy {
  public:
-  /// The tick with urgent traffic, and at a high load.
+  /// The tick at a high load.
   static constexpr Duration kTickInterval = std::chrono::microseconds{500};
   static constexpr Duration kMaxTickInterval = std::chrono::milliseconds{2};
   /// Traffic that is urgent once in this time keeps the tick short.
   static constexpr Duration kUrgencyDuration = std::chrono::seconds{2};
 
-  explicit TickPolicy(TimePoint now) : window_start_(now) {}
+  /// `max_prompt_interval` bounds the tick while there is urgent traffic.
+  explicit TickPolicy(TimePoint now, Duration max_prompt_interval = kTickInterval)
+      : max_prompt_interval_(max_prompt_interval), window_start_(now) {}
 
   /// Records that a read of the sockets, which began at `now`, returned `packet_count` packets.
   void handle_read(TimePoint now, std::size_t packet_count) {
@@ -54,9 +56,9 @@ class TickPolicy {
   }
   /// Returns the longest time that a packet should wait for its read.
   [[nodiscard]] Duration get_interval() const {
-    return get_mode() != TickMode::relaxed
-               ? kTickInterval
-               : std::clamp(batch_interval_, kTickInterval, kMaxTickInterval);
+    const bool is_relaxed = get_mode() == TickMode::relaxed;
+    return std::clamp(batch_interval_, kTickInterval,
+                      is_relaxed ? kMaxTickInterval : max_prompt_interval_);
   }
   [[nodiscard]] TimePoint get_next_tick() const {
     return is_ticking_ ? last_read_time_ + get_interval() : kNever;
@@ -69,6 +71,7 @@ class TickPolicy {
   /// More packets per tick than this save no further CPU time.
   static constexpr int kBatchSize = 128;
 
+  Duration max_prompt_interval_;
   TimePoint window_start_;
   TimePoint last_read_time_;
   TimePoint urgency_end_time_ = TimePoint::min();

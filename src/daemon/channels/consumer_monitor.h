@@ -28,6 +28,7 @@ class ConsumerMonitor {
   /// Samples the socket. Returns true while it may hold datagrams of this flow.
   [[nodiscard]] bool handle_tick(TimePoint now);
   void handle_icmp_error(TimePoint now);
+  void prefetch_linked_state() const { unread_.prefetch_back(); }
   void set_source(const SocketAddress& source);
 
   /// Returns true if a socket of this network namespace receives the flow, or did within `max_age`.

@@ -60,6 +60,13 @@ class UdpEgress : public EgressHook {
   /// Returns null before set_destination.
   [[nodiscard]] ConsumerMonitor* get_monitor() { return monitor_ ? &*monitor_ : nullptr; }
 
+  /// Prefetches what write_deliveries needs outside this object.
+  void prefetch_linked_state() const {
+    __builtin_prefetch(&socket_);
+    if (monitor_) {
+      monitor_->prefetch_linked_state();
+    }
+  }
   /// Sends those of `deliveries` that are on time and that the application can take. They are one
   /// delivery, or the content of a DeliveryBatch.
   void write_deliveries(std::span<const Delivery> deliveries);

@@ -112,7 +112,23 @@ class UdpPort final : public ApplicationPort {
   }
 
   void prefetch_peers(std::span<const PeerId> peers) const override {
-    prefetch_values(peers_, peers);
+    if (configs_.empty()) {
+      return;
+    }
+    // Each loop follows one more pointer. Its steps are independent, so their misses overlap.
+    prefetched_channels_.clear();
+    for (const PeerId id : peers) {
+      if (const auto peer = peers_.find(id); peer != peers_.end()) {
+        prefetch_object(peer->second.context.counters.forwarded);
+        if (UdpChannel* const channel = peer->second.channels.front().get()) {
+          prefetch_object(channel->get_egress());
+          prefetched_channels_.push_back(channel);
+        }
+      }
+    }
+    for (UdpChannel* const channel : prefetched_channels_) {
+      channel->get_egress().prefetch_linked_state();
+    }
   }
 
   void write_delivery(const Delivery& delivery, std::string_view peer_name) override {
@@ -377,6 +393,7 @@ class UdpPort final : public ApplicationPort {
   std::vector<UdpChannel*> ingress_channels_;  ///< Those with a burst.
   UdpEgress* batch_egress_ = nullptr;          ///< Valid while `batch_` is not empty.
   DeliveryBatch batch_;
+  mutable std::vector<UdpChannel*> prefetched_channels_;
 };
 
 }  // namespace

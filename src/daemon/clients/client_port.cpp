@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <set>
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "daemon/clients/client_session.h"
 #include "daemon/clients/peer_summary.h"
 #include "daemon/clients/rate_allocator.h"
@@ -90,6 +93,18 @@ class ClientPort final : public ApplicationPort {
     }
   }
 
+  void prefetch_peers(std::span<const PeerId> peers) const override {
+    for (const PeerId id : peers) {
+      if (const auto peer = peers_.find(id); peer != peers_.end()) {
+        prefetch_object(peer->second.routes);
+        if (const auto position = context_.positions.find({id, peer->second.latest_epoch});
+            position != context_.positions.end()) {
+          prefetch_object(position->second);
+        }
+      }
+    }
+  }
+
   void write_delivery(const Delivery& delivery, std::string_view /*peer_name*/) override {
     const Routes& routes = *find_routes(delivery.peer);
     if (routes.suspended_channels[delivery.channel]) {
@@ -117,6 +132,9 @@ class ClientPort final : public ApplicationPort {
         session.add_peer(event.peer, peer.identity);
       }
       peer.routes.version = 0;
+    }
+    if (std::holds_alternative<Connected>(event.detail)) {
+      peer.latest_epoch = event.epoch;
     }
     if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
       write_to_sender(event, *report);
@@ -203,13 +221,14 @@ class ClientPort final : public ApplicationPort {
 
   /// Where the datagrams of one peer go.
   struct Routes {
-    std::uint64_t version = 0;              ///< SessionContext::routing_version when it was built.
-    ChannelSet channels;                    ///< Of all sessions that see the peer.
-    ChannelSet suspended_channels;          ///< Of those that are suspended.
-    std::vector<ClientSession*> receivers;  ///< Those that are not.
+    std::uint64_t version = 0;      ///< SessionContext::routing_version when it was built.
+    ChannelSet channels;            ///< Of all sessions that see the peer.
+    ChannelSet suspended_channels;  ///< Of those that are suspended.
+    absl::InlinedVector<ClientSession*, 2> receivers;  ///< Those that are not.
   };
 
   struct PeerState {
+    Epoch latest_epoch = 0;  ///< Of a Connected event. It is only a hint for prefetch_peers.
     mutable Routes routes;
     Peer identity;
     PeerSummary summary;
@@ -224,7 +243,9 @@ class ClientPort final : public ApplicationPort {
     }
     Routes& routes = entry->second.routes;
     if (routes.version != context_.routing_version) {
-      routes = {context_.routing_version};
+      routes.version = context_.routing_version;
+      routes.channels = routes.suspended_channels = {};
+      routes.receivers.clear();
       for (auto& [client, session] : sessions_) {
         const ChannelSet channels = session.has_peer(peer) ? session.get_channels() : ChannelSet{};
         routes.channels |= channels;

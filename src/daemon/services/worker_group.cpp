@@ -8,13 +8,18 @@ namespace mpdgram::daemon {
 
 void WorkerGroup::set_workers(std::span<Worker* const> workers) {
   release_workers();
+  if (workers.size() > 1 && !receive_batch_) {
+    receive_batch_ = io::ReceiveBatch::make_for_coalescing(io::kDefaultBatchCapacity);
+  }
   for (Worker* const worker : workers) {
     members_.push_back({worker});
     descriptors_.push_back({.fd = worker->get_poller().get_descriptor(), .events = POLLIN});
+    worker->get_link().receive_batch = receive_batch_ ? &*receive_batch_ : nullptr;
     worker->get_link().has_work = true;  // Its previous thread's tick may have been due.
   }
   interval_start_ = io::read_host_time();
   busy_time_ = {};
+  max_cpu_time_.reset();
 }
 
 std::vector<Worker*> WorkerGroup::release_workers() {
@@ -30,7 +35,6 @@ std::optional<WorkerGroup::Load> WorkerGroup::run_round() {
   const TimePoint start_time = io::read_host_time();
   const bool is_tick = start_time >= ticks_.get_next_tick();
   ++round_count_;
-  max_cpu_time_.reset();
   if (!run_workers(is_tick)) {
     return Load{.has_overrun = true};
   }
@@ -51,6 +55,9 @@ void WorkerGroup::wait_for_input() {
   });
   const Duration timeout =
       has_work ? Duration::zero() : io::get_timeout(io::read_host_time(), ticks_.get_next_tick());
+  if (timeout > Duration::zero() || !is_relaxed()) {
+    max_cpu_time_.reset();
+  }
   if (members_.size() == 1) {
     descriptors_.front().revents = members_.front().worker->wait_for_events(timeout) ? POLLIN : 0;
   } else {
@@ -60,6 +67,7 @@ void WorkerGroup::wait_for_input() {
 
 bool WorkerGroup::run_workers(bool is_tick) {
   const bool is_shared = members_.size() > 1;
+  std::size_t served_count = 0;
   for (std::size_t index = 0; index < members_.size(); ++index) {
     Worker& worker = *members_[index].worker;
     const bool is_readable = descriptors_[index].revents != 0;
@@ -67,6 +75,7 @@ bool WorkerGroup::run_workers(bool is_tick) {
     if (!is_due && !is_readable) {
       continue;
     }
+    ++served_count;
     if (!continue_round(members_[index])) {
       return false;
     }
@@ -77,8 +86,8 @@ bool WorkerGroup::run_workers(bool is_tick) {
       worker.handle_events();
     }
   }
-  // The workers pay in turn for the deferred writes, and for the next wake-up.
-  return continue_round(members_[round_count_ % members_.size()]);
+  // The workers pay in turn for the deferred writes, and for the next tick's wake-up.
+  return (!is_tick && served_count < 2) || continue_round(members_[round_count_ % members_.size()]);
 }
 
 bool WorkerGroup::needs_poll(const Member& member) const {
@@ -91,8 +100,9 @@ bool WorkerGroup::continue_round(Member& member) {
     return true;
   }
   switch_member(&member);
-  max_cpu_time_ =
-      max_cpu_time_.value_or(switch_cpu_time_ + ticks_.get_interval() + kMaxRoundExcess);
+  max_cpu_time_ = max_cpu_time_.value_or(
+      switch_cpu_time_ +
+      (is_relaxed() ? kMaxRelaxedBusyTime : ticks_.get_interval() + kMaxRoundExcess));
   return switch_cpu_time_ <= *max_cpu_time_;
 }
 

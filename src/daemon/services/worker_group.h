@@ -15,6 +15,11 @@ class WorkerGroup {
  public:
   /// A round may use this much more CPU time than a tick lasts.
   static constexpr Duration kMaxRoundExcess = std::chrono::microseconds{500};
+  /// With a relaxed tick, a thread may use this much CPU time without a wait instead. That is a
+  /// burst, which causes no backlog in the sense of endpoint::LoadMonitor.
+  static constexpr Duration kMaxRelaxedBusyTime = std::chrono::milliseconds{6};
+  /// The tick with urgent traffic, while the load is too low to fill a shorter one.
+  static constexpr Duration kMaxPromptInterval = std::chrono::microseconds{800};
   static constexpr Duration kLoadInterval = std::chrono::milliseconds{20};
 
   struct Load {
@@ -42,6 +47,7 @@ class WorkerGroup {
     Duration interval_cpu_time{};  ///< Since `interval_start_`.
   };
 
+  [[nodiscard]] bool is_relaxed() const { return ticks_.get_mode() == endpoint::TickMode::relaxed; }
   void wait_for_input();
   /// Returns false after an overrun.
   bool run_workers(bool is_tick);
@@ -58,10 +64,11 @@ class WorkerGroup {
   std::vector<Member> members_;
   std::vector<pollfd> descriptors_;  ///< Of the members' pollers.
   std::vector<DeferredWrite*> writes_;
-  endpoint::TickPolicy ticks_{io::read_host_time()};
+  std::optional<io::ReceiveBatch> receive_batch_;  ///< Since the group first had several workers.
+  endpoint::TickPolicy ticks_{io::read_host_time(), kMaxPromptInterval};
   Member* current_member_ = nullptr;
   Duration switch_cpu_time_{};            ///< Of the thread, when `current_member_` was set.
-  std::optional<Duration> max_cpu_time_;  ///< The value at which the current round overruns.
+  std::optional<Duration> max_cpu_time_;  ///< The value at which the thread overruns.
   std::size_t round_count_ = 0;
   TimePoint interval_start_;
   Duration busy_time_{};  ///< Since `interval_start_`.

@@ -10,6 +10,17 @@
 namespace mpdgram::daemon {
 namespace {
 
+/// A thread splits above the first of these loads in one report, and the second on average.
+constexpr double kMaxPeakLoad = 0.95;
+constexpr double kMaxMeanLoad = 0.85;
+/// A merge saves an unknown part of the loads, typically a fifth. It is safe below the first of
+/// these sums, and a trial below the second.
+constexpr double kMaxSafeLoad = 0.6;
+constexpr double kMaxTrialLoad = 1;
+constexpr double kExpectedLoadRatio = 0.8;
+/// A split this soon after a merge doubles the delay of the next trial, up to the second time.
+constexpr Duration kTrialDuration = std::chrono::seconds{1};
+constexpr Duration kMaxTrialDelay = 32 * WorkerPlacement::kMinSplitDuration;
 constexpr Duration kLoadTimeConstant = std::chrono::milliseconds{60};
 /// An idle thread reports at each tick of its services. One that does not may be stalled.
 constexpr Duration kMaxReportAge = std::chrono::milliseconds{150};
@@ -17,6 +28,11 @@ constexpr Duration kMaxReportAge = std::chrono::milliseconds{150};
 constexpr double kBaseWorkerLoad = 0.01;
 
 }  // namespace
+
+bool WorkerPlacement::Thread::may_merge(TimePoint now, double total_load) const {
+  return !workers.empty() && now < report_time + kMaxReportAge && total_load < kMaxTrialLoad &&
+         now >= split_time + (total_load < kMaxSafeLoad ? kMinSplitDuration : trial_delay);
+}
 
 WorkerPlacement::WorkerPlacement(std::size_t worker_count)
     : threads_(worker_count), worker_loads_(worker_count) {
@@ -35,8 +51,11 @@ std::optional<std::size_t> WorkerPlacement::split_thread(TimePoint now, std::siz
   std::ranges::sort(workers, std::greater{},
                     [this](std::size_t worker) { return worker_loads_[worker]; });
   const std::array halves{&threads_[thread], &*target};
+  const Duration trial_delay = now < halves[0]->merge_time + kTrialDuration
+                                   ? std::min(2 * halves[0]->trial_delay, kMaxTrialDelay)
+                                   : kMinSplitDuration;
   for (Thread* const half : halves) {
-    *half = {.merge_time = now + kMinSplitDuration};
+    *half = {.split_time = now, .trial_delay = trial_delay};
   }
   for (const std::size_t worker : workers) {
     Thread& half = **std::ranges::min_element(halves, {}, &Thread::load);
@@ -51,28 +70,27 @@ std::optional<std::size_t> WorkerPlacement::report_load(TimePoint now, std::size
   Thread& source = threads_[thread];
   source.load += load::compute_gain(duration, kLoadTimeConstant) * (load - source.load);
   source.report_time = now;
-  if (load > kMaxLoad) {
-    source.merge_time = now + kMinSplitDuration;
-    return split_thread(now, thread);
-  }
-  return merge_thread(now, thread);
+  return load > kMaxPeakLoad || source.load > kMaxMeanLoad ? split_thread(now, thread)
+                                                           : merge_thread(now, thread);
 }
 
 std::optional<std::size_t> WorkerPlacement::merge_thread(TimePoint now, std::size_t thread) {
   Thread& source = threads_[thread];
   Thread* target = nullptr;
   for (Thread& other : threads_) {
-    if (&other != &source && !other.workers.empty() && now >= other.merge_time &&
-        now < other.report_time + kMaxReportAge &&
-        (target == nullptr || other.load < target->load)) {
+    const double total_load = source.load + other.load;
+    if (&other != &source && source.may_merge(now, total_load) &&
+        other.may_merge(now, total_load) && (target == nullptr || other.load < target->load)) {
       target = &other;
     }
   }
-  if (now < source.merge_time || target == nullptr ||
-      source.load + target->load >= kMaxMergedLoad) {
+  if (target == nullptr) {
     return std::nullopt;
   }
-  target->load += source.load;
+  target->load =
+      std::max({source.load, target->load, kExpectedLoadRatio * (source.load + target->load)});
+  target->merge_time = now;
+  target->trial_delay = std::max(target->trial_delay, source.trial_delay);
   std::ranges::copy(std::exchange(source.workers, {}), std::back_inserter(target->workers));
   std::ranges::sort(target->workers);
   return target - threads_.data();

@@ -16,10 +16,6 @@ namespace mpdgram::daemon {
 /// asks for it, so that no worker moves while it runs. Not thread-safe.
 class WorkerPlacement {
  public:
-  /// Two threads merge while their loads add up to less than this share of the time.
-  static constexpr double kMaxMergedLoad = 0.65;
-  /// A thread with a greater load must split.
-  static constexpr double kMaxLoad = 0.85;
   /// The threads of a split do not merge for this long. So, even if each merge fails, under 1% of
   /// the ticks are late.
   static constexpr Duration kMinSplitDuration = std::chrono::milliseconds{200};
@@ -45,9 +41,14 @@ class WorkerPlacement {
  private:
   struct Thread {
     std::vector<std::size_t> workers;
-    double load = 0;                          ///< Smoothed.
-    TimePoint merge_time = TimePoint::min();  ///< The earliest.
+    double load = 0;                           ///< Smoothed.
+    TimePoint split_time = TimePoint::min();   ///< Of the latest split that it took part in.
+    TimePoint merge_time = TimePoint::min();   ///< Likewise.
+    Duration trial_delay = kMinSplitDuration;  ///< From `split_time` until a merge that may fail.
     TimePoint report_time = TimePoint::min();
+
+    /// Returns true if it may take part in a merge of threads whose loads add up to `total_load`.
+    [[nodiscard]] bool may_merge(TimePoint now, double total_load) const;
   };
 
   [[nodiscard]] std::optional<std::size_t> merge_thread(TimePoint now, std::size_t thread);

@@ -96,7 +96,8 @@ void SocketDriver::process() {
   }
 
   read_wall_clock(start_time);
-  update_ticks(start_time, sockets_.receive_packets(*core_, options_.max_packets_per_pass));
+  update_ticks(start_time, sockets_.receive_packets(*core_, options_.max_packets_per_pass,
+                                                    link_.receive_batch));
 
   const TimePoint now = get_time();
   core_->get_load_monitor().finish_read(start_time, now, sockets_.has_backlog(), [this] {

@@ -199,14 +199,15 @@ void SocketTable::mark_readable(PathId path_id) {
 
 bool SocketTable::has_backlog() const { return std::ranges::any_of(entries_, &Entry::is_readable); }
 
-std::size_t SocketTable::receive_packets(endpoint::EndpointCore& core,
-                                         std::size_t max_packet_count) {
+std::size_t SocketTable::receive_packets(endpoint::EndpointCore& core, std::size_t max_packet_count,
+                                         io::ReceiveBatch* shared_batch) {
   std::size_t total_count = 0;
   for (Entry& entry : entries_) {
     entry.is_readable |= !entry.is_polled;
     std::size_t packet_count = 0;
     while (entry.is_readable && packet_count < max_packet_count) {
-      packet_count += receive_batch(core, entry);
+      packet_count +=
+          receive_batch(core, entry, shared_batch != nullptr ? *shared_batch : receive_batch_);
     }
     if (entry.is_replaceable && !entry.is_readable) {
       replace_socket(entry);
@@ -225,10 +226,11 @@ void SocketTable::replace_socket(Entry& entry) {
   }
 }
 
-std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entry) {
-  const std::span<ReceivedPacket> packets = entry.socket.receive(receive_batch_, clock_);
+std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entry,
+                                       io::ReceiveBatch& batch) {
+  const std::span<ReceivedPacket> packets = entry.socket.receive(batch, clock_);
   const std::size_t packet_count = packets.size();
-  entry.is_readable = receive_batch_.is_full();
+  entry.is_readable = batch.is_full();
   const TimePoint now = clock_.get_time();
   // A queued error also makes a socket readable.
   if (packets.empty() && entry.socket.queues_errors()) {

@@ -63,8 +63,9 @@ class SocketTable {
   /// Notes that the poller reported a socket of `path_id`.
   void mark_readable(PathId path_id);
   /// Passes waiting packets to `core`, until a socket has yielded `max_packet_count`. Returns
-  /// how many it has read.
-  std::size_t receive_packets(endpoint::EndpointCore& core, std::size_t max_packet_count);
+  /// how many it has read. `shared_batch` replaces the table's own for this call.
+  std::size_t receive_packets(endpoint::EndpointCore& core, std::size_t max_packet_count,
+                              io::ReceiveBatch* shared_batch = nullptr);
   /// Returns true if receive_packets stopped at its bound.
   [[nodiscard]] bool has_backlog() const;
   /// Sends all the packets that `core` has.
@@ -115,7 +116,7 @@ class SocketTable {
   Result<void> update_polling(Entry& entry, bool is_polled);
   /// Continues on the new socket of the PacketSender, if it has one.
   void replace_socket(Entry& entry);
-  std::size_t receive_batch(endpoint::EndpointCore& core, Entry& entry);
+  std::size_t receive_batch(endpoint::EndpointCore& core, Entry& entry, io::ReceiveBatch& batch);
   void send_batches(endpoint::EndpointCore& core, TimePoint now);
 
   io::Poller& poller_;

@@ -4,6 +4,7 @@
 
 #include "core/endpoint/tick_policy.h"
 #include "runtime/io/clock.h"
+#include "runtime/io/packet_batch.h"
 
 namespace mpdgram::driver {
 
@@ -17,6 +18,9 @@ struct ThreadLink {
   endpoint::TickMode tick_mode = endpoint::TickMode::none;
   /// The endpoint's CPU time less that of the thread, while the endpoint runs.
   Duration cpu_time_offset{};
+  /// If set, replaces the driver's own, so that all endpoints read into memory that is in the
+  /// cache.
+  io::ReceiveBatch* receive_batch = nullptr;
 
   // Set by the driver. The thread resets the first two.
   std::size_t packet_count = 0;

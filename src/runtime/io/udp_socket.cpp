@@ -400,6 +400,11 @@ int UdpSocket::send_to(const SocketAddress& remote, std::span<const std::byte> b
 int UdpSocket::send_segments(std::span<const std::span<const std::byte>> segments,
                              const SegmentOptions& options) {
   assert(!segments.empty() && segments.size() <= kMaxSegmentCount);
+  if (segments.size() == 1 && options.source.family == AddressFamily::unspecified &&
+      options.destination.family == AddressFamily::unspecified) {
+    // The kernel then has no message header to copy and to parse.
+    return ::send(descriptor_.get(), segments[0].data(), segments[0].size(), 0) < 0 ? errno : 0;
+  }
   return segments.size() == 1 || has_segmentation()
              ? send_segmented(descriptor_.get(), segments, options)
              : EOPNOTSUPP;

@@ -112,7 +112,7 @@ void LoadController::handle_timeout(TimePoint now) {
   }
   update_placement(now);
   // The control of limits takes a short queue delay as a sign of spare capacity.
-  monitor_.set_prompt_reads(sweep_->has_driven_peer || is_limiting());
+  monitor_.set_prompt_reads(sweep_->has_urgent_peer || is_limiting());
   sweep_.reset();
 }
 
@@ -141,7 +141,7 @@ bool LoadController::measure_rates() {
     }
     const double high_priority_rate = update_meter(load.high_priority_datagrams);
     sweep_->total_rate += rate;
-    sweep_->has_driven_peer |= path::is_driven(load.weight) && rate >= 1;
+    sweep_->has_urgent_peer |= (path::is_driven(load.weight) || load.is_low_latency) && rate >= 1;
     if (sweep_->needs_demands && rate >= 1) {
       demands_.add_demand(make_demand(load.weight, rate));
       if (high_priority_rate >= 1 && !path::is_driven(load.weight)) {

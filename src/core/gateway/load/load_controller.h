@@ -66,7 +66,7 @@ class LoadController {
     bool needs_demands = false;
     endpoint::SessionTable::Cursor cursor = 0;
     double total_rate = 0;
-    bool has_driven_peer = false;
+    bool has_urgent_peer = false;
   };
 
   [[nodiscard]] bool is_limiting() const {
