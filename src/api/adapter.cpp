@@ -279,9 +279,8 @@ class StationAdapter final : public EndpointAdapter<InternalStation, station::St
     get_core().inherit_paths(get_time(), link, previous);
     flush();
   }
-  void set_credential(Payload credential) override {
-    get_core().set_credential(get_time(), credential);
-    flush();
+  std::vector<std::byte> exchange_credential(Payload credential) override {
+    return flush_after(get_core().exchange_credential(get_time(), credential));
   }
 };
 

@@ -110,8 +110,9 @@ class InternalStation : public InternalEndpoint<Endpoint> {
   /// For a robot that has moved: has both ends of `link` start from what the connection of
   /// `previous` knows of each path.
   virtual void inherit_paths(LinkId link, LinkId previous) = 0;
-  /// Later handshakes present `credential`, which has at most kMaxCredentialSize bytes.
-  virtual void set_credential(Payload credential) = 0;
+  /// Later handshakes present `credential`, which has at most kMaxCredentialSize bytes. Returns the
+  /// previous one.
+  virtual std::vector<std::byte> exchange_credential(Payload credential) = 0;
 };
 
 class InternalGateway : public InternalEndpoint<Gateway> {

@@ -163,7 +163,11 @@ def test_rights_follow_the_latest_grant(site: Site) -> None:
     daemon.wait_for_log("the previous grant stays")
     site.write_grant(daemon.key, aud="staging")
     daemon.wait_for_log("keeps the previous grant: the grant is for another audience")
+    for gateway in site.gateways:
+        gateway.stop(signal.SIGKILL)
+        gateway.start()
     site.drive_robot(console, b"command")
+    site.wait_for_gateways("admits alice")
     site.write_grant(daemon.key, robots=["la-*"])
     site.wait_for_access(console, "the grant does not permit", lease=NONE, observation=PENDING)
 

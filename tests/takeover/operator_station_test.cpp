@@ -58,11 +58,14 @@ class RecordingStation final : public api::InternalStation {
                    std::uint64_t /*count*/) override {}
   void set_relay_delay(Duration /*delay*/) override {}
   void inherit_paths(LinkId /*link*/, LinkId /*previous*/) override {}
-  void set_credential(Payload /*credential*/) override {}
+  std::vector<std::byte> exchange_credential(Payload next) override {
+    return std::exchange(credential, {next.begin(), next.end()});
+  }
 
   std::vector<Message> messages;
   SendId next_send_id = 0;
   bool has_grant = false;
+  std::vector<std::byte> credential;
   std::array<GrantError, kGatewayCount> grant_errors{};
 
  private:
@@ -323,6 +326,29 @@ TEST_F(OperatorStationTest, RenewalIsRepeatedOnEachConnectionUntilItsGatewayAcce
   EXPECT_THAT(list_renewed_links(), ElementsAre(1, 2, 3));
   station.handle_event({PeerId{0}, 2, Connected{}});
   EXPECT_THAT(list_renewed_links(), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(OperatorStationTest, HandshakesUsePreviousCredentialWhileGatewaysRefuseLatestOne) {
+  endpoint.exchange_credential(to_payload("first"));
+  for (const std::uint64_t version : {1, 2}) {
+    station.renew_credential(to_payload("renewal"));
+    receive_message(0, GrantAnswer{version, GrantError::not_yet_valid});
+    EXPECT_EQ(to_text(endpoint.credential), "first");
+  }
+  receive_message(0, GrantAnswer{2});
+  receive_message(1, GrantAnswer{2, GrantError::unknown_issuer});
+  EXPECT_EQ(to_text(endpoint.credential), "renewal");
+
+  for (std::uint32_t link = 0; link < kGatewayCount; ++link) {
+    station.handle_event({PeerId{link}, 1, Reset{ResetReason::timeout}});
+  }
+  station.renew_credential(to_payload("last"));
+  endpoint.grant_errors.fill(GrantError::expired);
+  for (const char* expected : {"renewal", "last", "last"}) {
+    station.handle_event({PeerId{0}, 2, Rejected{}});
+    run_tick();
+    EXPECT_EQ(to_text(endpoint.credential), expected);
+  }
 }
 
 TEST_F(OperatorStationTest, OnlyRefusalThatFollowsLossOfAllGatewaysEndsTakeover) {

@@ -98,6 +98,8 @@ TEST_F(RelayGrantTest, RenewalForOtherRobotsEndsActiveAndParkedSubscriptions) {
   grant_lease_to_first_page();
   renew_grant(PeerRole::operator_station, "r3");
   EXPECT_FALSE(is_uplink_forwarded());
+  receive_message(kRobot, kGrantToAlice);
+  EXPECT_THAT(operator_side.sent, IsEmpty());
   handle_event({kOtherRobot, 1, Connected{}});
   run_workers();
   EXPECT_THAT(operator_side.sent, IsEmpty());

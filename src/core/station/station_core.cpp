@@ -132,13 +132,14 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
 
   void set_relay_delay(Duration delay) override { get_endpoint_context().relay_delay = delay; }
 
-  void set_credential(TimePoint now, Payload credential) override {
-    config_.credential.assign(credential.begin(), credential.end());
+  std::vector<std::byte> exchange_credential(TimePoint now, Payload credential) override {
+    auto previous = std::exchange(config_.credential, {credential.begin(), credential.end()});
     link_config_.credential = config_.credential;
     resume_links(kNever);
     for (GatewayLink& link : links_) {
       link.handle_new_credential(now);
     }
+    return previous;
   }
 
   void set_path(TimePoint now, PathId path_id, const robot::LocalPath& path) override {

@@ -15,6 +15,10 @@ constexpr SendOptions kRenewalSendOptions = make_control_options(kMaxLifetime);
 
 void GrantRenewer::set_credential(TimePoint now, Payload credential) {
   credential_.assign(credential.begin(), credential.end());
+  if (auto previous = endpoint_.exchange_credential(credential); fallback_.empty()) {
+    fallback_ = std::move(previous);
+  }
+  uses_fallback_ = false;
   ++version_;
   presentations_.clear();
   logged_error_ = GrantError::none;
@@ -28,8 +32,10 @@ bool GrantRenewer::handle_answer(TimePoint now, const Link& link, const GrantAns
   }
   if (answer.error == GrantError::none) {
     presentation.send_time = kNever;
+    discard_fallback();
     return true;
   }
+  use_fallback();
   presentation.send_time = now + kRefusedRenewalInterval;
   if (std::exchange(logged_error_, answer.error) != answer.error) {
     host_.log_message(LogLevel::warning, "gateway {} keeps the previous grant: {}", link.get_name(),
@@ -43,6 +49,19 @@ void GrantRenewer::handle_tick(TimePoint now) {
     send_renewals(now);
   }
   update_refusal(now);
+}
+
+void GrantRenewer::use_fallback() {
+  if (!fallback_.empty() && !std::exchange(uses_fallback_, true)) {
+    endpoint_.exchange_credential(fallback_);
+  }
+}
+
+void GrantRenewer::discard_fallback() {
+  fallback_.clear();
+  if (std::exchange(uses_fallback_, false)) {
+    endpoint_.exchange_credential(credential_);
+  }
 }
 
 void GrantRenewer::send_renewals(TimePoint now) {
@@ -70,6 +89,14 @@ void GrantRenewer::update_refusal(TimePoint now) {
       error = link_error != GrantError::none && link.rejection_time >= silence_time ? link_error
                                                                                     : error;
       has_silent_link |= link_error == GrantError::none;
+    }
+  }
+  if (error != GrantError::none && !fallback_.empty()) {
+    error = GrantError::none;  // The other credential has its turn first.
+    if (uses_fallback_) {
+      discard_fallback();
+    } else {
+      use_fallback();
     }
   }
   refusal_time_ = error == GrantError::none ? kNever : std::min(refusal_time_, now + kRefusalDelay);

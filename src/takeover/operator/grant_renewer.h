@@ -12,7 +12,8 @@ namespace mpdgram::takeover {
 /// until that gateway accepts it. Also tells when the gateways have ended the operator's access.
 class GrantRenewer {
  public:
-  GrantRenewer(const std::deque<Link>& links, Host& host) : links_(links), host_(host) {}
+  GrantRenewer(api::InternalStation& endpoint, const std::deque<Link>& links, Host& host)
+      : endpoint_(endpoint), links_(links), host_(host) {}
 
   void set_credential(TimePoint now, Payload credential);
   /// Returns true if the gateway of `link` has just accepted the latest credential.
@@ -29,13 +30,19 @@ class GrantRenewer {
     TimePoint send_time = kDistantPast;  ///< kNever once it is accepted.
   };
 
+  void use_fallback();
+  void discard_fallback();
   void send_renewals(TimePoint now);
   void update_refusal(TimePoint now);
 
+  api::InternalStation& endpoint_;
   const std::deque<Link>& links_;
   Host& host_;
   std::vector<std::byte> credential_;
-  std::uint64_t version_ = 0;  ///< 0 until the first renewal.
+  /// The previous one, until a gateway accepts `credential_` or this one is refused too.
+  std::vector<std::byte> fallback_;
+  bool uses_fallback_ = false;  ///< In handshakes.
+  std::uint64_t version_ = 0;   ///< 0 until the first renewal.
   std::map<LinkId, Presentation> presentations_;
   GrantError logged_error_ = GrantError::none;  ///< Of the latest credential.
   GrantError refusal_ = GrantError::none;

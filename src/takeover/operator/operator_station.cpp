@@ -41,7 +41,6 @@ void OperatorStation::release_lease(std::optional<PeerId> robot) {
 }
 
 void OperatorStation::renew_credential(Payload credential) {
-  context_.endpoint.set_credential(credential);
   renewer_.set_credential(context_.endpoint.get_time(), credential);
 }
 

@@ -53,7 +53,7 @@ class OperatorStation {
   void handle_grant_answer(const Link& link, const GrantAnswer& answer);
 
   StationContext context_;
-  GrantRenewer renewer_{context_.links, context_.host};
+  GrantRenewer renewer_{context_.endpoint, context_.links, context_.host};
   std::map<PeerId, RobotClient> robots_;
   std::map<std::string, RobotClient*, std::less<>> robots_by_name_;
   std::map<StreamId, RobotClient*> robots_by_stream_;

@@ -113,6 +113,7 @@ void OperatorLeg::withdraw_requests(const Delivery& delivery, const Grant& previ
                      LeaseRequest{},
                      delivery.get_relay_options(kControlChannel, kControlSendOptions.priority),
                      gateway_.get_time(),
+                     true,
                      true});
     }
   }

@@ -50,7 +50,8 @@ struct OperatorRequest {
   LeaseRequest request;  ///< Without its name.
   SendOptions options;
   TimePoint arrival_time;
-  bool is_answered = false;  ///< The operator's worker has sent its GatewayAnswer.
+  bool is_answered = false;   ///< The operator's worker has sent its GatewayAnswer.
+  bool is_withdrawn = false;  ///< A cancellation by the gateway, which no status may follow.
 };
 
 /// To the robot's worker.

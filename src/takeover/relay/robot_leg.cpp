@@ -186,6 +186,11 @@ void RobotLeg::add_parked_requests(std::span<const OperatorRequest> messages) {
 }
 
 void RobotLeg::handle_message(const OperatorRequest& message) {
+  if (message.is_withdrawn) {
+    requests_.erase(message.operator_name);
+    apply_requests();
+    return;
+  }
   const bool is_new = store_request(message);
   const Request& request = requests_.at(message.operator_name);
   const TimePoint send_time = *message.options.capture_time;
