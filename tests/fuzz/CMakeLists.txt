@@ -12,6 +12,7 @@ mpdgram_add_fuzzer(reassembler SOURCES reassembler_fuzzer.cpp DEPENDS mpdgram_re
 mpdgram_add_fuzzer(channel_header SOURCES channel_header_fuzzer.cpp DEPENDS mpdgram_daemon_channels)
 mpdgram_add_fuzzer(client_message SOURCES client_message_fuzzer.cpp DEPENDS mpdgram_daemon_clients)
 mpdgram_add_fuzzer(daemon_message SOURCES daemon_message_fuzzer.cpp DEPENDS mpdgram_client)
+mpdgram_add_fuzzer(page_message SOURCES page_message_fuzzer.cpp DEPENDS mpdgram_console_session)
 if(MPDGRAM_BUILD_GSTREAMER)
   mpdgram_add_fuzzer(frame_message SOURCES frame_message_fuzzer.cpp DEPENDS mpdgram_gstreamer)
 endif()

@@ -22,6 +22,7 @@
 #include "runtime/io/clock.h"
 #include "runtime/io/file_descriptor.h"
 #include "runtime/io/native_address.h"
+#include "runtime/io/text_file.h"
 
 // NOLINTBEGIN(misc-no-recursion): each handler starts the next asynchronous operation.
 namespace mpdgram::console {
@@ -35,12 +36,21 @@ using Socket = asio::ip::tcp::socket;
 using TlsSocket = asio::ssl::stream<Socket>;
 using TlsContext = std::shared_ptr<asio::ssl::context>;
 
+constexpr std::size_t kMaxPemSize = std::size_t{1} << 20U;
 constexpr int kMaxUnsentBytes = 16 * 1024;
 constexpr std::chrono::seconds kCloseTimeout{1};
 /// Bounds the processor time of handshakes, and the retries while no descriptor is left.
 constexpr std::chrono::milliseconds kAcceptInterval{1};
+/// BBR shrinks its window to four packets every 10 s, and paces a frame at the mean rate after a
+/// loss. Both make frames late. A restart keeps the window and undoes both, and LastHop keeps the
+/// queue short instead (journal/console-last-hop.md).
+constexpr std::chrono::seconds kBbrRestartInterval{1};
 /// A browser sends no pings.
 constexpr RateLimit kControlFrameLimit{.events_per_second = 10, .burst_size = 100};
+
+bool set_tcp_option(int descriptor, int option, const auto& value) {
+  return setsockopt(descriptor, IPPROTO_TCP, option, &value, sizeof(value)) == 0;
+}
 
 Result<TlsContext> load_tls_context(const TlsFiles& files) {
   if (files.certificate_path.empty()) {
@@ -50,16 +60,23 @@ Result<TlsContext> load_tls_context(const TlsFiles& files) {
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
   // OpenSSL would ask the terminal for the passphrase of an encrypted key.
   context->set_password_callback([](auto... /*arguments*/) { return std::string{}; });
-  error_code error;
-  if (context->use_certificate_chain_file(files.certificate_path, error); error) {
-    return make_error("{}: expected a certificate chain in PEM: {}",
-                      files.certificate_path.string(), error.message());
+  const auto chain = read_text_file(files.certificate_path, kMaxPemSize);
+  auto key = read_text_file(files.key_path, kMaxPemSize);
+  if (const auto result = check_all(chain, key); !result) {
+    return tl::unexpected{result.error()};
   }
-  if (context->use_private_key_file(files.key_path, asio::ssl::context::pem, error);
-      error || SSL_CTX_check_private_key(context->native_handle()) != 1) {
-    return make_error("{}: expected the unencrypted private key of {} in PEM{}",
-                      files.key_path.string(), files.certificate_path.string(),
-                      error ? ": " + error.message() : "");
+  error_code chain_error;
+  error_code key_error;
+  (void)context->use_certificate_chain(asio::buffer(*chain), chain_error);
+  (void)context->use_private_key(asio::buffer(*key), asio::ssl::context::pem, key_error);
+  OPENSSL_cleanse(key->data(), key->size());
+  if (chain_error) {
+    return make_error("{}: expected a certificate chain in PEM: {}",
+                      files.certificate_path.string(), chain_error.message());
+  }
+  if (key_error || SSL_CTX_check_private_key(context->native_handle()) != 1) {
+    return make_error("{}: expected the unencrypted private key of {} in PEM",
+                      files.key_path.string(), files.certificate_path.string());
   }
   return context;
 }
@@ -93,6 +110,7 @@ struct ServerContext {
   ServerConfig config;
   WebServer::HandlerFactory make_handler;
   StrangerTable strangers;
+  bool has_bbr = false;
 };
 
 /// One connection, which has either one HTTP request or a WebSocket. It runs on its socket's
@@ -240,6 +258,12 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
   }
 
   void write_front_message() {
+    if (const TimePoint now = io::read_host_time(); server_.has_bbr && now >= bbr_restart_time_) {
+      bbr_restart_time_ = now + kBbrRestartInterval;
+      const int descriptor = beast::get_lowest_layer(stream_).native_handle();
+      set_tcp_option(descriptor, TCP_CONGESTION, "reno");
+      set_tcp_option(descriptor, TCP_CONGESTION, "bbr");
+    }
     stream_.async_write(asio::buffer(messages_.front()), continue_with(&Connection::finish_write));
   }
 
@@ -279,6 +303,7 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
   std::unique_ptr<SocketHandler> handler_;
   std::deque<std::vector<std::byte>> messages_;  ///< The first is being written.
   RateLimiter control_frames_;
+  TimePoint bbr_restart_time_ = io::read_host_time();
   bool is_closing_ = false;
   bool has_ended_ = false;
 };
@@ -302,11 +327,10 @@ class BeastServer final : public WebServer {
                                    error.code().value());
     }
     // An accepted socket inherits these. With 1% loss, CUBIC cannot carry a few cameras.
-    const auto set_option = [&](int option, const auto& value) {
-      return setsockopt(acceptor_.native_handle(), IPPROTO_TCP, option, &value, sizeof(value)) == 0;
-    };
-    has_bbr_ = set_option(TCP_CONGESTION, "bbr");
-    if (!set_option(TCP_NODELAY, 1) || !set_option(TCP_NOTSENT_LOWAT, kMaxUnsentBytes)) {
+    const int descriptor = acceptor_.native_handle();
+    server_.has_bbr = set_tcp_option(descriptor, TCP_CONGESTION, "bbr");
+    if (!set_tcp_option(descriptor, TCP_NODELAY, 1) ||
+        !set_tcp_option(descriptor, TCP_NOTSENT_LOWAT, kMaxUnsentBytes)) {
       return io::make_system_error("cannot set the options of the TCP socket");
     }
     return {};
@@ -331,7 +355,7 @@ class BeastServer final : public WebServer {
     });
   }
 
-  [[nodiscard]] bool has_bbr() const override { return has_bbr_; }
+  [[nodiscard]] bool has_bbr() const override { return server_.has_bbr; }
 
  private:
   void accept_connection() {
@@ -371,7 +395,6 @@ class BeastServer final : public WebServer {
   asio::ip::tcp::acceptor acceptor_{context_};
   asio::ip::tcp::endpoint remote_endpoint_;
   asio::steady_timer accept_timer_{context_};
-  bool has_bbr_ = false;
   std::vector<std::jthread> threads_;
 };
 

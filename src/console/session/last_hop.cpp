@@ -12,14 +12,16 @@ constexpr std::size_t kRttIntervalCount = 32;
 /// A queue stands if it delays every message of an interval by this much.
 constexpr Duration kStandingQueueDelay = 15ms;
 /// A standing queue that grows by less, and is shorter than kLongQueueDelay, may be a longer route.
-constexpr Duration kMinQueueGrowth = 3ms;
+constexpr Duration kMinQueueGrowth = 5ms;
 constexpr Duration kLongQueueDelay = 100ms;
-/// Leaves room for keyframes, and drains the queue.
-constexpr double kPublishedShare = 0.8;
+/// Of the measured rate. The rest drains the queue.
+constexpr double kUsableShare = 0.9;
+/// Of the capacity. The rest is for keyframes.
+constexpr double kPublishedShare = 0.85;
 // The estimate grows per interval: slowly near the measured capacity, and then fast.
 constexpr double kSlowGrowthFactor = 1.02;
 constexpr double kFastGrowthFactor = 1.1;
-constexpr Duration kSlowGrowthDuration = 3s;
+constexpr double kSlowGrowthRange = 1.5;
 // In bytes per second. A greater estimate limits nothing.
 constexpr double kMinCapacity = 25e3;
 constexpr double kMaxCapacity = 125e6;
@@ -48,25 +50,28 @@ bool LastHop::handle_acknowledgement(TimePoint now) {
 
 void LastHop::finish_interval(TimePoint now) {
   const Interval interval = std::exchange(interval_, {now});
-  const Duration previous_rtt = interval_rtts_.empty() ? interval.min_rtt : interval_rtts_.back();
   interval_rtts_.push_back(interval.min_rtt);
   if (interval_rtts_.size() > kRttIntervalCount) {
     interval_rtts_.pop_front();
   }
   const Duration queue_delay = interval.min_rtt - get_min_rtt();
-  const Duration previous_queue_delay = previous_rtt - get_min_rtt();
   if (queue_delay < kStandingQueueDelay) {
+    standing_delay_.reset();
     if (capacity_) {
-      *capacity_ *=
-          now - congestion_time_ < kSlowGrowthDuration ? kSlowGrowthFactor : kFastGrowthFactor;
+      *capacity_ *= *capacity_ < slow_growth_end_ ? kSlowGrowthFactor : kFastGrowthFactor;
       capacity_ = *capacity_ < kMaxCapacity ? capacity_ : std::nullopt;
     }
-  } else if (previous_queue_delay >= kStandingQueueDelay &&
-             queue_delay > std::min(previous_queue_delay + kMinQueueGrowth, kLongQueueDelay)) {
+    return;
+  }
+  const std::optional<Duration> earlier_delay = standing_delay_;
+  standing_delay_ = std::min(queue_delay, earlier_delay.value_or(queue_delay));
+  if (earlier_delay && queue_delay > std::min(*earlier_delay + kMinQueueGrowth, kLongQueueDelay)) {
     // The hop was busy for the whole interval.
-    capacity_ = std::max(kMinCapacity, static_cast<double>(interval.acknowledged_bytes) /
-                                           to_seconds(now - interval.start_time));
-    congestion_time_ = now;
+    standing_delay_ = queue_delay;
+    capacity_ =
+        std::max(kMinCapacity, kUsableShare * static_cast<double>(interval.acknowledged_bytes) /
+                                   to_seconds(now - interval.start_time));
+    slow_growth_end_ = kSlowGrowthRange * *capacity_;
     busy_end_time_ =
         now + from_seconds(static_cast<double>(unacknowledged_bytes_) / *capacity_) - get_min_rtt();
   }

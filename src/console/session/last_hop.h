@@ -55,8 +55,10 @@ class LastHop {
   std::size_t unacknowledged_bytes_ = 0;
   Interval interval_;
   std::deque<Duration> interval_rtts_;  ///< The least of each recent interval, the latest last.
-  std::optional<double> capacity_;      ///< In bytes per second.
-  TimePoint congestion_time_ = kDistantPast;
+  /// While a queue stands, its least delay since the latest measurement.
+  std::optional<Duration> standing_delay_;
+  std::optional<double> capacity_;          ///< In bytes per second.
+  double slow_growth_end_ = 0;              ///< A value of `capacity_`.
   TimePoint busy_end_time_ = kDistantPast;  ///< When the admitted bytes have passed.
 };
 
