@@ -97,17 +97,18 @@ TEST(WideSearchTest, PingsNoFurtherGatewaysAfterAnAnswer) {
   fleet.start_all();
   fleet.start_traffic(10ms);
   fleet.run_for(2s);
-  const std::size_t failed_index = fleet.robots[0].get_gateway_index();
+  const auto current = static_cast<PeerId>(fleet.robots[0].get_gateway_index());
+  const std::set failed_gateways{current, make_table(fleet, 1).list_candidates(current).front()};
   std::set<std::size_t> pinged_indices;
   fleet.filter = [&](const TestPacket& packet) {
     if (handshake::is_ping(packet.parse())) {
       pinged_indices.insert(packet.get_gateway_index());
     }
-    return packet.get_gateway_index() != failed_index;
+    return !failed_gateways.contains(static_cast<PeerId>(packet.get_gateway_index()));
   };
-  fleet.run_for(350ms);
-  ASSERT_NE(fleet.robots[0].get_gateway_index(), failed_index);
-  EXPECT_THAT(pinged_indices, testing::SizeIs(testing::Le(8)));
+  fleet.run_for(500ms);
+  ASSERT_FALSE(failed_gateways.contains(static_cast<PeerId>(fleet.robots[0].get_gateway_index())));
+  EXPECT_THAT(pinged_indices, testing::SizeIs(8));
 }
 
 TEST(PingTest, ReplyIsNoLargerThanPingAndDrainingGatewaySendsNone) {
