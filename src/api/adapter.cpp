@@ -313,6 +313,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
     return get_core().has_queued_datagrams(robot);
   }
+  void set_subscriber_count(PeerId robot, std::size_t count) override {
+    get_core().set_subscriber_count(get_time(), robot, count);
+  }
   void set_application_channels(PeerId robot, const ChannelSet& channels) override {
     get_core().set_application_channels(get_time(), robot, channels);
   }

@@ -141,6 +141,8 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   virtual void set_downlink_source(PeerId robot, DownlinkSource source) = 0;
   /// Tells a planned move which channels of the relayed `robot` also have readers at the gateway.
   virtual void set_application_channels(PeerId robot, const ChannelSet& channels) = 0;
+  /// States to how many operators the datagrams of `robot` are relayed, which adds to its load.
+  virtual void set_subscriber_count(PeerId robot, std::size_t count) = 0;
   /// Returns the worker that gets the packets of `robot`, whether or not it is connected.
   [[nodiscard]] virtual std::size_t get_worker_index(PeerId robot) const = 0;
   /// Tells the standby connection of `robot`, if it has one. `rtt` is that to the operator. While

@@ -1,4 +1,4 @@
-// A fleet returns to balance after an overload that its gateways cannot see.
+// A fleet reaches a balance, and then comes to rest.
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -36,6 +36,21 @@ TEST(FleetRecoveryTest, RobotsLeaveGatewaysWhoseIngressIsCongested) {
   EXPECT_GT(report["timeline"][40]["refused"], 0);
   EXPECT_GE(report["on_time_ratio"], 0.99);
   EXPECT_LE(report["gateway_load_imbalance"], 1.3);
+}
+
+TEST(FleetRecoveryTest, ObserversDoNotKeepRobotsMoving) {
+  const auto scenario = scenario::parse_scenario(R"(
+    duration_s = 40
+    robots = 10
+    gateways = 2
+    path = [{name = "a", delay_ms = 14}]
+    operator = [{name = "first", robots = [0, 1], observer = true},
+                {name = "second", robots = [0, 1], observer = true}]
+    traffic = [{peer = "operator", robots = [0, 1], rate_pps = 150, burst = 5}, {rate_pps = 2}])",
+                                                 "observers.toml");
+  auto report = simulate_scenario(scenario.value(), {.thread_count = 1}).value();
+  EXPECT_GT(report["takeovers"]["observed"]["delivered"], 10'000);
+  EXPECT_LT(report["resets"]["robot"]["drained"], 10);
 }
 
 }  // namespace

@@ -67,6 +67,7 @@ class FakeGateway : public api::InternalGateway {
   [[nodiscard]] bool has_queued_datagrams(PeerId robot) const override {
     return robot == backlogged_robot;
   }
+  void set_subscriber_count(PeerId /*robot*/, std::size_t /*count*/) override {}
   void set_application_channels(PeerId /*robot*/, const ChannelSet& /*channels*/) override {}
   [[nodiscard]] std::size_t get_worker_index(PeerId /*robot*/) const override { return 1; }
   void announce_operator(PeerId /*robot*/, OperatorPresence /*presence*/,

@@ -53,9 +53,13 @@ class TrafficMeter {
     }
   }
 
-  /// Returns the datagrams per second in both directions together.
+  /// Sets how many operators also receive or send this robot's datagrams.
+  void set_subscriber_count(std::size_t count) { subscriber_count_ = count; }
+  /// Returns the datagrams per second in both directions together, on the subscribers' legs too.
   [[nodiscard]] double get_rate() const {
-    return recent_seconds_ > 0 ? recent_count_ / recent_seconds_ : 0;
+    return recent_seconds_ > 0
+               ? static_cast<double>(1 + subscriber_count_) * recent_count_ / recent_seconds_
+               : 0;
   }
   /// Returns the uplink, and then the downlink.
   [[nodiscard]] const std::array<Direction, 2>& get_directions() const { return directions_; }
@@ -72,6 +76,7 @@ class TrafficMeter {
   std::array<Direction, 2> directions_;
   double recent_count_ = 0;
   double recent_seconds_ = 0;
+  std::size_t subscriber_count_ = 0;
 };
 
 }  // namespace mpdgram::endpoint

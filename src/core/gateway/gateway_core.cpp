@@ -156,6 +156,13 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
         [&](endpoint::Session& session) { session.set_downlink_source(source); });
   }
 
+  void set_subscriber_count(TimePoint now, PeerId robot, std::size_t count) override {
+    get_sessions().modify_session(now, robots_[robot].destination.connection_id,
+                                  [&](endpoint::Session& session) {
+                                    session.get_traffic_meter().set_subscriber_count(count);
+                                  });
+  }
+
   void set_application_channels(TimePoint now, PeerId robot, const ChannelSet& channels) override {
     get_sessions().modify_session(
         now, robots_[robot].destination.connection_id,

@@ -68,6 +68,8 @@ class GatewayCore : public endpoint::EndpointCore {
   virtual void set_downlink_source(TimePoint now, PeerId robot, DownlinkSource source) = 0;
   virtual void set_application_channels(TimePoint now, PeerId robot,
                                         const ChannelSet& channels) = 0;
+  /// See InternalGateway::set_subscriber_count.
+  virtual void set_subscriber_count(TimePoint now, PeerId robot, std::size_t count) = 0;
   [[nodiscard]] virtual std::size_t get_worker_index(PeerId robot) const = 0;
   virtual void announce_operator(TimePoint now, PeerId robot, OperatorPresence presence,
                                  Duration rtt) = 0;

@@ -15,9 +15,10 @@ constexpr std::int64_t kMinExtrapolatedLoad = 2000;
 }  // namespace
 
 std::uint32_t TrafficSampler::get_load(const endpoint::Session& session) {
-  // An operator is connected to every gateway.
-  return static_cast<std::uint32_t>(session.get_traffic_meter().get_rate() +
-                                    (session.is_operator() ? 0 : kConnectionLoad));
+  // An operator is connected to every gateway, and its traffic moves with the robots.
+  return session.is_operator()
+             ? 0
+             : static_cast<std::uint32_t>(session.get_traffic_meter().get_rate() + kConnectionLoad);
 }
 
 bool TrafficSampler::handle_timeout(TimePoint now, bool measures_loss) {

@@ -321,6 +321,7 @@ void RobotLeg::apply_requests() {
       observers.push_back({request.route, request.channels});
     }
   }
+  gateway_.set_subscriber_count(peer_, observers.size() + (holder != nullptr ? 1 : 0));
   observers_.set_observers(std::move(observers));
   DownlinkSource source = DownlinkSource::applications;
   if (holder != nullptr) {
