@@ -8,3 +8,97 @@ One machine of 32 cores carries about a tenth of the target: 1,200 robots on 36 
 2. Do 12,000 robots, 400 of them driven and observed, stay within 0.2 points of the path loss, with the worst 1% at 99%?
 3. At that load, does every driven robot stay under 200 ms when a zone fails, and under 500 ms for a region? Do the survivors keep their own robots on time? How long does a reconnect of all robots take?
 4. Where does the time go, and who is last?
+
+## Method
+
+`mpdgram load` with the traffic of `scenarios/fleet/zone-loss.toml`, and one kind of fault per run of 24 s. Each gateway had a virtual machine of 8 shared AMD EPYC cores and 8 workers.
+90 machines of 4 cores ran two generators each. One more machine collected the archives, 105 to 136 MB per run, and checked them in 20 to 33 s.
+The processor times are samples of `/proc` in seconds 1 to 6.
+
+The machines' network is a tunnel in user space. It carries about 110,000 packets per second into a machine, and queues the rest for seconds where the machine cannot see them.
+Other tenants take processor time, unevenly and changing by the minute. So we started 50 and 110 machines, sent plain UDP between them at 62,000 packets per second and gateway, and used the best 36 and 90.
+That control had a round trip of 11 ms, with 26 ms for the slowest 1%. Six unselected gateways lost 6 to 7% of plain UDP at 80,000, because one of them collapsed.
+
+**The tool marks every run at full size as invalid,** for starved hosts and late generators. The figures show the product on bad machines, and not its best.
+
+The first question's runs, on six unselected gateways: 83.8% on time with 2,000 robots, 99.3% with 1,000, and 91.5% with 1,000 and the zone faults. None had a violation.
+
+## Where the time went, before the speed work
+
+This is dbe2d6d1, with 12,000 robots, 400 drivers and 400 observers on 36 gateways: 2.3 million datagrams per second in, and 1.1 million relayed.
+"Half" is the same fleet at half of the video and sensor rates. The limit is the simulator with the same links and 600 robots, whose machines take no time.
+Physics allows a failover in two and a half round trips, about 90 ms. The simulator's robots also wait out a stall of 120 ms, on purpose.
+
+| Phase | Limit: half; last | Half | 90% | 99% | Last | Why the last ones were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| A datagram's latency, ms | 31; 93 | 38 | | 89 | 137 | Queues in the tunnels. The limit of the slowest 1% is 59 |
+| A driver's command, ms | | 41 | | 94 | 126 | The same. The limit of the slowest 1% is 49 |
+| A zone is killed: until a robot delivers again, ms | 191; 265 | 249 | 356 | 894 | 1,158 | Six of the ten slowest went to one gateway, and three to two that had lost over half of their processor time |
+| A zone is cut off | 191; 265 | 247 | 403 | 920 | 1,819 | Nine of the ten were on hosts that had lost 30 to 47% |
+| The same two at half the rate | | 237; 210 | 346; 271 | 608; 379 | 944; 786 | Starved hosts again |
+| A region is cut off, at half the rate | 196; 341 | 747 | 1,065 | 1,433 | 1,670 | Waiting for others: the failover's own packets filled every survivor's tunnel. All ten went to one gateway |
+| All gateways return after 5 s: until a robot delivers | 121; 320 | 296 | 402 | 1,011 | 2,270 | All ten went to three gateways |
+
+| Cores of the median machine | Gateway, of 8 | Generator, of 4 |
+| --- | --- | --- |
+| Computing: the daemon, or the generators | 0.99 | 0.67 |
+| Sending and receiving: their system calls | 0.74 | 0.28 |
+| The recording client | 0.18 | |
+| The tunnel, and kernel threads | 2.7 | 0.95 |
+| Waiting for the disk | 0.02 | 0 |
+| Waiting for the hypervisor | 0.74 | 0.19 |
+| Idle, waiting for packets | 2.5 | 1.8 |
+
+A gateway received 81,000 packets per second, and sent 47,000. At 2.0 µs to receive and open one, and 5.0 µs to seal and send one, which are the costs of a bare loop with batches, its limit is 0.4 core.
+The daemon took 1.73, and still 1.60 at half the rate. So it was busy with wake-ups, and needed less to do per worker.
+
+| Run | On time, % | Worst 1% of robots | Driven: commands; video | Their longest command gap: median; worst, ms | Violations |
+| --- | --- | --- | --- | --- | --- |
+| No fault (simulated: 99.90) | 96.1 | 50.9 | 97.9; 93.8 | 80; 5,566 | None |
+| Zones | 90.4 | 46.9 | 95.6; 78.5 | 266; 2,667 | None |
+| Zones, half | 98.1 | 82.6 | 98.9; 97.4 | 136; 3,198 | 15 `silent_reset` |
+| Region, half | 90.5 | 52.0 | 93.4; 84.3 | 666; 4,196 | None |
+| All gateways down for 5 of 22 s | 71.2 | 42.3 | 72.1; 66.6 | 5,708; 9,026 | None |
+
+We traced the first `silent_reset`. Its gateway had lost 59% of its processor time, and still got the robot's packets 1.7 s after the robot had left. It timed out 4.0 s after those, as it should.
+The checker allows for delays in the emulated links, but has no record of those in a real network. One relayed datagram of the first run took 152 ms by two clocks that agreed within 6 ms. The next slowest of any run took 137, and we cannot explain it.
+
+## What the runs found
+
+The first run was 99.0 to 99.6% on time for five seconds, and 95% afterwards. Eight gateways had lost all their robots, the others' tunnels were full, and 8,000 robots had moved.
+No simulation had a limit that a gateway cannot see, so we added `gateway_ingress_pps`. It showed three faults, and a model that tried the console found a fourth.
+
+**A region's pings.** With 1,200 robots at half the rate and 13,000 packets per second and gateway, the region's loss looked like the real one. The second wave of pings went to all gateways
+even if the first had been answered: the survivors got more pings and probes than all other packets. A wave now waits 200 ms after an answer. A starting robot is exempt, because robots start one by one.
+We added that exemption when the changed start moved a test, whose limit is within its spread over seeds, from 179 to 200.3 ms.
+
+| One seed | Half; 90%; last robot, ms | Survivors' own robots in the worst 100 ms: control; takeovers |
+| --- | --- | --- |
+| Without the ingress limit | 196; 264; 341 | 100%; 94% |
+| With it | 284; 574; 971 | 69%; 45% |
+| **No wave after an answer** | 238; 334; 902 | 92%; 75% |
+| Also a narrow second wave | 238; 334; 901 | 92%; 76% |
+
+What remains is about 20 probes per robot, and the held batches. Probes on only the path that has answered would save about a quarter of them (estimated, not built).
+
+**A queue was taken for distance.** A robot measured the zones once, just after it had connected, which is when a starting fleet has its longest queues. Three of six gateways then seemed far for ten minutes,
+and everybody left them. Our first guess was the evacuation of lossy gateways; a trace of the offers' causes showed `distance`. A survey with far zones is now repeated, the lowest round trip counts, and a move needs two surveys.
+
+**Robots at a congested gateway declined every move,** because that rule was meant for a congested backhaul. They now decline only if a single path is congested.
+Without the rule at all, a backhaul with a third of the demand had a latency p99 of 109 to 118 ms instead of 86 to 109.
+
+240 robots on six gateways, each of which takes 7,800 packets per second and needs 5,000. Percent on time, one seed:
+
+| Design | No fault | Two gateways take 4,000 | Three take 2,500 for 2 s, in turn | Three lose 4% for 2 s, in turn |
+| --- | --- | --- | --- | --- |
+| Before | 87.2 | 54.0 | 62.8 | 79.7 |
+| Only moves under any congestion | 85.9 | 51.5 | 68.7 | 66.1 |
+| Repeated surveys and early trials | 99.9 | 97.9 | 97.9 | 97.2, and stays there |
+| Those, and moves if two paths are congested | | | | 98.6, and then 99.9 |
+| **That without early trials** | 99.9 | 97.9 | 98.0 | 96.6, and then 99.9 |
+
+Early trials let an evacuated gateway try robots after 1 s instead of 15 ([patch](patches/early-loss-trials.patch)). With 10,000 packets per second, the last case rose from 98.6 to 99.8% by them alone.
+But they put robots back on a gateway that keeps losing 2%, which robots must have left within 6 s, so they lost. Brief losses at several gateways can therefore still cost their capacity for about 20 s.
+
+**Observers kept robots moving.** A gateway's load included the operators' legs, but an offer stated only the robot's own. So a move of an observed robot reversed the imbalance: 145 moves of 10 robots in 120 s.
+The relay now states each robot's subscribers, and their legs count as that robot's load.
