@@ -213,8 +213,33 @@ def test_commands_stop_without_focus_or_picture_and_resume_only_from_rest(
         site.wait_for_silence()
     check_brake_until_rest()
 
+    assert not tab.evaluate_script("dispatchEvent(new Event('contextmenu', {cancelable: true}))")
+    tab.click_element(".renew-button")
+    tab.wait_for_text(".banner", "a dialog has the keyboard")
+    site.wait_for_silence()
+    tab.set_key("Escape", True)
+    tab.click_element(".cancel-button")
+    check_brake_until_rest()
+
     browser.call_method("Target.closeTarget", targetId=tab.target)
     site.robot.wait_for_log("alice released the lease")
+
+
+def test_page_shows_no_stale_state_without_console_and_reconnects_only_to_watch(
+        fleet: Fleet, clients: ClientGroup, browser: Chromium) -> None:
+    site = Site(fleet, clients, browser)
+    site.paste_grant()
+    site.take_over_robot()
+    site.tab.wait_for_text(".modem")
+    site.console.send_signal(signal.SIGSTOP)
+    site.tab.wait_for_text(".banner", "No answer from the console")
+    assert site.tab.read_property(".modem") is None
+    site.console.stop(signal.SIGKILL)
+    site.tab.wait_for_text(".sign-in h1", "Reconnecting")
+    site.console.start()
+    site.tab.wait_for_text(".main-camera [data-state=live]")
+    site.tab.wait_for_text(".banner", "You are not driving")
+    assert site.tab.read_property(".release-button") is None
 
 
 def test_observer_sees_mark_on_concealed_picture_and_cannot_take_over(
@@ -261,8 +286,8 @@ def test_demo_signs_in_and_its_robot_obeys(fleet: Fleet, browser: Chromium,
     def cut_modem() -> bool:
         for is_pressed in (True, False):
             tab.set_key("Digit2", is_pressed)
-        return "modem-2" in (tab.read_property(".modem[data-level=bad]") or "")
+        return ("rover-2: modem-2 is cut" in demo.read_log()
+                and "modem-2" in (tab.read_property(".modem[data-level=bad]:last-child") or ""))
 
     wait_until(cut_modem, "the page shows the failed modem")
-    assert "rover-2: modem-2 is cut" in demo.read_log()
     assert demo.stop() == 0

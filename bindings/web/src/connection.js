@@ -91,6 +91,11 @@ export class Connection {
     return this.#session.clock.getRoundTripTime();
   }
 
+  /** The time since the console's latest message. Each robot's `state` is at least that old. */
+  get silenceMs() {
+    return this.#session.silenceMs;
+  }
+
   /**
    * Returns the same object for each call with `name`.
    * @param {string} name

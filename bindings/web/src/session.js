@@ -57,10 +57,14 @@ export class Session {
         ),
       );
     this.#silenceTimer = setInterval(() => {
-      if (performance.now() - this.#messageTime > SILENCE_TIMEOUT_MS) {
+      if (this.silenceMs > SILENCE_TIMEOUT_MS) {
         this.close(new ConsoleError("silent", "the console does not answer"));
       }
     }, 1000);
+  }
+
+  get silenceMs() {
+    return performance.now() - this.#messageTime;
   }
 
   /**

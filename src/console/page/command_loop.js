@@ -1,4 +1,5 @@
 import { Controls, NEUTRAL_COMMAND } from "./controls.js";
+import { isDialogOpen } from "./dom.js";
 
 /** @import {Command} from "./controls.js" */
 /** @import {RobotFeed} from "./robot_feed.js" */
@@ -48,7 +49,10 @@ export class CommandLoop {
     if (!this.#feed.isLeaseRequested || this.#feed.robot.state.lease !== "active") {
       return "this page does not hold the lease";
     }
-    if (document.hidden || !document.hasFocus() || isDialogOpen()) {
+    if (isDialogOpen()) {
+      return "a dialog has the keyboard";
+    }
+    if (document.hidden || !document.hasFocus()) {
       return "this window has lost the focus. Click it to continue";
     }
     const hasPicture = this.#feed.cameras[0].getAgeMs() <= MAX_PICTURE_AGE_MS;
@@ -91,8 +95,4 @@ export class CommandLoop {
     const hasArrived = report.outcome === "delivered" || report.isForwarded === true;
     this.#outcomes = [...this.#outcomes.slice(1 - OUTCOME_COUNT), hasArrived];
   }
-}
-
-function isDialogOpen() {
-  return document.querySelector("dialog[open]") !== null;
 }

@@ -71,7 +71,9 @@ export class Controls {
     };
     addEventListener("keydown", handleKeyDown, { signal });
     addEventListener("keyup", (event) => this.#pressTimes.delete(event.code), { signal });
-    for (const type of ["blur", "contextmenu", "visibilitychange"]) {
+    // That menu would take the keyboard without a `blur`.
+    addEventListener("contextmenu", (event) => isEnabled() && event.preventDefault(), { signal });
+    for (const type of ["blur", "visibilitychange"]) {
       addEventListener(type, () => this.releaseKeys(), { signal });
     }
   }

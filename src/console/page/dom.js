@@ -42,6 +42,10 @@ export function formatDuration(durationMs) {
   return durationMs < 1000 ? `${Math.ceil(durationMs)} ms` : `${(durationMs / 1000).toFixed(1)} s`;
 }
 
+export function isDialogOpen() {
+  return document.querySelector("dialog[open]") !== null;
+}
+
 /** @param {string} text */
 export function capitalizeText(text) {
   return text.charAt(0).toUpperCase() + text.slice(1);

@@ -52,7 +52,7 @@ class Application {
       this.#queueGrant(grant, true),
     );
     findElement(document, ".renew-button").onclick = () =>
-      this.#dialog.show(true, this.#renewalError);
+      this.#dialog.show("renewal", this.#renewalError);
     // The tabs of a browser share one person's key, and so also renew and sign out together.
     const signOutChannel = new BroadcastChannel("mpdgram-sign-out");
     signOutChannel.onmessage = () => this.#session?.connection.close();
@@ -73,7 +73,7 @@ class Application {
   resumeSession() {
     const grant = localStorage.getItem(GRANT_STORAGE_KEY);
     if (grant === null && this.#settings.grantUrl === "") {
-      this.#dialog.show(false);
+      this.#dialog.show("signIn");
     } else {
       this.#queueGrant(grant, false);
     }
@@ -150,8 +150,10 @@ class Application {
    * @param {boolean} isRequested
    */
   #handleFailure(error, grant, isRequested) {
-    if (this.#session === null || isRequested) {
-      this.#dialog.show(this.#session !== null, error.message);
+    if (isRequested) {
+      this.#dialog.show(this.#session === null ? "signIn" : "renewal", error.message);
+    } else if (this.#session === null) {
+      this.#dialog.show(isTransient(error) ? "reconnect" : "signIn", error.message);
     } else {
       this.#renewalError = error.message;
     }
@@ -170,7 +172,7 @@ class Application {
     this.#session = null;
     workspace.close();
     clearTimeout(this.#timer);
-    this.#dialog.show(false, error?.message);
+    this.#dialog.show(isTransient(error) ? "reconnect" : "signIn", error?.message);
     if (error !== null) {
       this.#scheduleAttempt();
     }
@@ -212,6 +214,14 @@ function storeGrant(grant) {
  */
 function isRefusal(error) {
   return error instanceof ConsoleError && ["unauthorized", "expired"].includes(error.code);
+}
+
+/**
+ * Returns true if the console, and not the grant, is the cause.
+ * @param {Error | null} error
+ */
+function isTransient(error) {
+  return error instanceof ConsoleError && !isRefusal(error);
 }
 
 /** @param {number} durationMs */

@@ -3,6 +3,10 @@ import { Camera } from "./camera.js";
 /** @import {Connection} from "/mpdgram/index.js" */
 /** @import {Level} from "./dom.js" */
 
+/** The console sends a page several messages in this time. */
+const MAX_CONSOLE_SILENCE_MS = 500;
+const CONSOLE_FAULT = "No answer from the console";
+
 /** @type {Record<string, Level>} Any other status of a path is "bad". */
 const PATH_LEVELS = {
   active: "good",
@@ -76,9 +80,21 @@ export class RobotFeed {
     }
   }
 
+  /** If true, the robot's state is stale. */
+  isConsoleSilent() {
+    return this.#connection.silenceMs > MAX_CONSOLE_SILENCE_MS;
+  }
+
+  getLinkQuality() {
+    return this.isConsoleSilent() ? null : this.robot.state.linkQuality;
+  }
+
   /** Returns why the robot cannot be seen, or an empty string. */
   getFault() {
     const { isReachable, error } = this.robot.state;
+    if (this.isConsoleSilent()) {
+      return CONSOLE_FAULT;
+    }
     if (isReachable) {
       return "";
     }
@@ -88,6 +104,9 @@ export class RobotFeed {
   /** @returns {{text: string, level: Level}} For anybody but the holder. */
   describeStatus() {
     const { isReachable, holder, error } = this.robot.state;
+    if (this.isConsoleSilent()) {
+      return { text: CONSOLE_FAULT, level: "bad" };
+    }
     if (!isReachable) {
       const isKnown = this.#refusal !== "" || error !== "" || this.cameras[0].getAgeMs() < Infinity;
       return isKnown

@@ -1,6 +1,13 @@
 import { CommandLoop } from "./command_loop.js";
 import { findGamepad } from "./controls.js";
-import { capitalizeText, cloneTemplate, findElement, formatDuration, setText } from "./dom.js";
+import {
+  capitalizeText,
+  cloneTemplate,
+  findElement,
+  formatDuration,
+  isDialogOpen,
+  setText,
+} from "./dom.js";
 import { getPathLevel } from "./robot_feed.js";
 
 /** @import {Connection, LinkQuality} from "/mpdgram/index.js" */
@@ -34,9 +41,12 @@ export class RobotView {
     findElement(this.element, ".back-button").onclick = showWall;
     findElement(this.element, ".takeover-button").onclick = () => feed.acquireLease();
     findElement(this.element, ".release-button").onclick = () => this.#releaseLease();
-    addEventListener("keydown", ({ code }) => code === "Escape" && this.#releaseLease(), {
-      signal,
-    });
+    const handleKeyDown = (/** @type {KeyboardEvent} */ { code, repeat }) => {
+      if (code === "Escape" && !repeat && !isDialogOpen()) {
+        this.#releaseLease();
+      }
+    };
+    addEventListener("keydown", handleKeyDown, { signal });
     this.#arrangeCameras();
   }
 
@@ -81,6 +91,9 @@ export class RobotView {
   /** @returns {{text: string, level: Level}} */
   #describeState() {
     const { lease, error } = this.#feed.robot.state;
+    if (this.#feed.isConsoleSilent()) {
+      return { text: `${this.#feed.getFault()}. Check your network`, level: "bad" };
+    }
     if (!this.#feed.isLeaseRequested) {
       const { text, level } = this.#feed.describeStatus();
       return this.#feed.leaseError === ""
@@ -103,12 +116,16 @@ export class RobotView {
   }
 
   #updateLinks() {
-    const quality = this.#feed.robot.state.linkQuality;
+    const quality = this.#feed.getLinkQuality();
     const rate = quality && `${(quality.bitsPerSecond / 1e6).toFixed(1)} Mbit/s available`;
     setText(this.element, ".send-rate", rate ?? "");
     setText(this.element, ".robot-rtt", formatDuration(quality?.robotRttMs));
     setText(this.element, ".operator-rtt", formatDuration(quality?.operatorRttMs));
-    setText(this.element, ".page-rtt", formatDuration(this.#connection.roundTripMs));
+    setText(
+      this.element,
+      ".page-rtt",
+      formatDuration(this.#feed.isConsoleSilent() ? undefined : this.#connection.roundTripMs),
+    );
     if (quality === this.#shownQuality) {
       return;
     }

@@ -1,5 +1,7 @@
 import { capitalizeText, findElement, setText } from "./dom.js";
 
+const TITLES = { signIn: "Sign in", renewal: "Renew your grant", reconnect: "Reconnecting…" };
+
 /** Shows the browser's public key, and takes a first grant or a renewal. */
 export class SignInDialog {
   /** @type {HTMLDialogElement} */
@@ -47,14 +49,15 @@ export class SignInDialog {
   }
 
   /**
-   * @param {boolean} isRenewal Otherwise the dialog cannot be dismissed.
+   * @param {keyof typeof TITLES} purpose Only a renewal can be dismissed.
    * @param {string} message
    */
-  show(isRenewal, message = "") {
-    this.#isRequired = !isRenewal;
-    setText(this.#dialog, "h1", isRenewal ? "Renew your grant" : "Sign in");
+  show(purpose, message = "") {
+    this.#isRequired = purpose !== "renewal";
+    setText(this.#dialog, "h1", TITLES[purpose]);
     setText(this.#dialog, ".sign-in-message", capitalizeText(message));
-    findElement(this.#dialog, ".cancel-button").hidden = !isRenewal;
+    findElement(this.#dialog, "fieldset").hidden = purpose === "reconnect";
+    findElement(this.#dialog, ".cancel-button").hidden = this.#isRequired;
     if (!this.#dialog.open) {
       this.#dialog.showModal();
       this.#input.focus();

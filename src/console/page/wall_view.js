@@ -6,6 +6,8 @@ import { getPathLevel } from "./robot_feed.js";
 
 /** Each one costs its robot's uplink, the last hop and a decoder. */
 const MAX_TILE_COUNT = 12;
+/** Of Connection.robotNames. */
+const MAX_LISTED_COUNT = 1000;
 
 /**
  * @typedef {object} WallActions
@@ -35,9 +37,8 @@ export class WallView {
     findElement(this.element, "form").onsubmit = (event) => {
       event.preventDefault();
       const text = this.#filter.value.trim();
-      const names = this.#listNames();
       if (text !== "") {
-        actions.showRobot(names.length === 1 ? names[0] : text, false);
+        actions.showRobot(text, false);
       }
     };
     findElement(this.element, ".previous-button").onclick = () =>
@@ -61,7 +62,9 @@ export class WallView {
     const isPartial = names.length < allNames.length;
     const range = isPartial ? `${this.#firstIndex + 1}–${this.#firstIndex + names.length} of ` : "";
     const noun = allNames.length === 1 ? "robot" : "robots";
-    setText(this.element, ".robot-count", `${range}${allNames.length} ${noun}`);
+    const isCapped = this.#connection.robotNames.length >= MAX_LISTED_COUNT;
+    const remark = isCapped ? " listed. Enter a whole name for any other" : "";
+    setText(this.element, ".robot-count", `${range}${allNames.length} ${noun}${remark}`);
     findElement(this.element, ".previous-button").hidden = !isPartial;
     findElement(this.element, ".next-button").hidden = !isPartial;
     findElement(this.element, ".empty-wall").hidden = names.length > 0;
@@ -100,7 +103,7 @@ function updateTile(feed, tile) {
   const { text, level } = feed.describeStatus();
   setText(tile, ".tile-status", text, level);
   feed.updateTakeoverButton(findElement(tile, ".takeover-button"));
-  const paths = feed.robot.state.linkQuality?.paths ?? [];
+  const paths = feed.getLinkQuality()?.paths ?? [];
   const lights = findElement(tile, ".modem-lights");
   const title = paths.map(({ name, status }) => `${name}: ${status}`).join("\n");
   if (lights.title !== title) {
