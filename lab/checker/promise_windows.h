@@ -15,8 +15,18 @@ enum class PromisePhase : std::uint8_t {
   failover,  ///< The first 500 ms after another path died.
 };
 
-/// When one robot meets the conditions of the on-time guarantee, which docs/internals/testing.md
-/// lists. It follows from the scenario alone, so nothing that the transport does can exempt a miss.
+/// When one robot meets the conditions of the on-time guarantee. That follows from the scenario
+/// alone, so nothing that the transport does can exempt a miss. The conditions are narrower here:
+/// - Payloads have at most 1,316 bytes, and the 100 ms of round trip include the worst case of
+///   every modem mechanism.
+/// - The path carries 1.25 times the mean load plus 200 kbit/s, and the largest batches of all
+///   flows within 30 ms.
+/// - It has no trace, bulk flow, reduced MTU or NAT timeout under 30 s, and no lower priority than
+///   a path that works badly.
+/// - No gateway has been killed, paused, drained or limited in the last 5 s.
+///
+/// The first 500 ms after another path dies in both directions count as `failover`, with the
+/// `resilient` profile. Those after any other fault are not covered.
 class PromiseWindows {
  public:
   PromiseWindows(const scenario::Scenario& scenario, const emulation::NetworkConfig& network,

@@ -13,26 +13,39 @@
 
 namespace mpdgram::checker {
 
-/// docs/internals/testing.md defines each kind.
+/// The kinds from `second_driver` on apply to robots with an operator. Their datagrams are checked
+/// end to end, except for silent resets, resends and the logs of commands.
 enum class Violation : std::uint8_t {
-  duplicate,
-  corrupt,
-  unauthenticated,
+  duplicate,        ///< A further delivery.
+  corrupt,          ///< A wrong byte, size or channel.
+  unauthenticated,  ///< A datagram that the peer did not offer.
+  /// A delivery that does not increase (epoch, sequence number), or that passes an earlier one of
+  /// its channel.
   out_of_order,
-  late,
+  late,  ///< A delivery by a receive call that started after the deadline.
+  /// A sent sequence number that is not in exactly one delivery or gap, except before a reset; a
+  /// gap for something never sent; in `sim`, a gap later than kMaxGapDelay.
   unreported_gap,
+  /// `delivered` without a delivery or a durable record; `refused` with a delivery; a second
+  /// outcome; a log that disagrees with its application.
   outcome_contradiction,
-  missing_outcome,
+  missing_outcome,  ///< An accepted datagram without an outcome.
+  /// A connection that ran for kMaxResetDelay, without pauses, after the other end's reset or exit.
   silent_reset,
-  resent,
-  missing_writable,
+  resent,            ///< A datagram, or a byte of a message, that entered the network twice.
+  missing_writable,  ///< A `would_block` without `Writable` before the reset or within 4 s.
+  /// A command that a robot obeys while another operator, not preempted, believes that it holds the
+  /// lease.
   second_driver,
-  preemption_undone,
-  abandoned_takeover,
+  preemption_undone,   ///< A command from an earlier operator after another has held the lease.
+  abandoned_takeover,  ///< An operator that gives up a lease which nobody else has taken.
+  /// In `sim`, a miss or a needless refusal around a planned move, on lossless links.
   planned_move_loss,
+  /// An operator's datagram or event outside its `Connected` and `Reset`; an epoch that is not new;
+  /// a planned `Reset` before the next `Connected`.
   event_order,
-  wrong_batch_flags,
-  interrupted_batch,
+  wrong_batch_flags,  ///< A wrong `starts_batch` or `ends_batch`.
+  interrupted_batch,  ///< A datagram inside another batch of its priority.
 };
 
 /// Indexed by Violation.
