@@ -19,6 +19,7 @@ install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME mpdgram.conf)
 install(DIRECTORY config ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
 install(FILES ../examples/monitoring/alerts.yml ../examples/monitoring/dashboard.json
         DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
+install(DIRECTORY ../bindings/web DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
 install(DIRECTORY ../tools/wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/mpdgram)
 
 set(CPACK_GENERATOR DEB)

@@ -14,7 +14,8 @@ from typing import Any, NamedTuple
 
 COMMAND_CHANNEL = 2
 COMMAND_INTERVAL_S = 0.02
-FRAME_CAPS = "video/x-h264,stream-format=byte-stream,alignment=au"
+ENCODER = ("x264enc tune=zerolatency speed-preset=veryfast bitrate=1500 threads=1 "
+           "! video/x-h264,stream-format=byte-stream,alignment=au")
 FRAME_KEY_SIZE = 32
 
 
@@ -62,8 +63,7 @@ def run_cameras(stop: Connection, robots: list[Path], channels: list[int], size:
                  for robot in robots]
         return (f"videotestsrc is-live=true horizontal-speed={channel} "
                 f"! video/x-raw,format=I420,width={size[0]},height={size[1]},framerate=30/1 "
-                "! x264enc tune=zerolatency speed-preset=veryfast bitrate=1500 threads=1 "
-                f"! {FRAME_CAPS} ! "
+                f"! {ENCODER} ! "
                 + (f"{sinks[0]} name=probe" if len(sinks) == 1 else
                    "tee name=probe " + " ".join(f"probe. ! queue ! {sink}" for sink in sinks)))
 

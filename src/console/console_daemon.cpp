@@ -49,8 +49,8 @@ class ConsoleDaemon final : public PageRegistry {
                         config_.server.site.origins.front());
     if (!server_->has_bbr()) {
       daemon::log_message(daemon::LogLevel::warning,
-                          "cannot use TCP BBR, so a page's lossy link carries little video; load "
-                          "tcp_bbr, and add it to net.ipv4.tcp_allowed_congestion_control");
+                          "cannot use TCP BBR, so a page's lossy link carries little video; run "
+                          "`modprobe tcp_bbr`");
     }
     auto result = supervisor_.run_workers(
         {.identity = {daemon::DaemonRole::console, {}, config_.server.listen_address},

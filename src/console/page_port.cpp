@@ -43,7 +43,8 @@ PagePort::PagePort(daemon::EmbeddedOperator& service, const AdmittedPage& page,
 TimePoint PagePort::get_time() const { return io::read_host_time(); }
 
 void PagePort::handle_readable() {
-  for (const SocketEvent& event : page_.events->take_messages()) {
+  const std::span<const SocketEvent> events = page_.events->take_messages();
+  for (const SocketEvent& event : events) {
     if (const auto* const message = std::get_if<Bytes>(&event)) {
       session_.handle_message(*message);
     } else if (const auto* const notice = std::get_if<CloseNotice>(&event)) {
@@ -52,7 +53,8 @@ void PagePort::handle_readable() {
       is_writable_ = true;
     }
   }
-  if (get_time() >= timer_expiry_) {
+  // The timer's clock can run ahead of the host's.
+  if (events.empty() || get_time() >= timer_expiry_) {
     session_.handle_timeout();
     timer_expiry_ = session_.get_next_timeout();
     timer_.set_expiry(get_time(), timer_expiry_);

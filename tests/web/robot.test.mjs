@@ -31,6 +31,7 @@ globalThis.WebSocket = class {
   }
 };
 globalThis.VideoDecoder = class {
+  static isConfigSupported = async ({ codec }) => ({ supported: codec === "vp8" });
   chunks = [];
   constructor(handlers) {
     decoder = Object.assign(this, handlers);
@@ -128,15 +129,21 @@ test("a slow decoder's queue is discarded", () => {
   assert.equal(listRecords("keyframeRequest").length, 1);
 });
 
-test("an unsupported codec is reported, and costs the robot no keyframes", () => {
-  const causes = [];
-  openRobot().subscribeVideo(1, { onFrame: assert.fail, onStall: (cause) => causes.push(cause) });
-  for (let id = 0; id < 25; id++, time += 100) {
-    receiveFrame(id, id % 10 === 0 ? "image/jpeg" : undefined);
-  }
-  assert.match(causes.join(), /image\/jpeg/);
-  assert.deepEqual(listRecords("keyframeRequest"), []);
-});
+for (const [caps, expectedCause] of [
+  ["image/jpeg", /image\/jpeg/],
+  ["video/x-h265", /hev1/],
+]) {
+  test(`${caps} is reported as unsupported, and costs the robot no keyframes`, async () => {
+    const causes = [];
+    openRobot().subscribeVideo(1, { onFrame: assert.fail, onStall: (cause) => causes.push(cause) });
+    for (let id = 0; id < 25; id++, time += 100) {
+      receiveFrame(id, id % 10 === 0 ? caps : undefined);
+      await Promise.resolve();
+    }
+    assert.match(causes.join(), expectedCause);
+    assert.deepEqual(listRecords("keyframeRequest"), []);
+  });
+}
 
 test("each command has one outcome, also when the connection ends", async () => {
   const robot = openRobot();

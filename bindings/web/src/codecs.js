@@ -1,5 +1,7 @@
 // Turns the GStreamer caps of a keyframe into the configuration of a WebCodecs decoder.
 
+import { formatHexadecimal } from "./encoding.js";
+
 const H264_SEQUENCE_PARAMETER_SET = 7;
 
 /** These decoders read the true profile and level from the stream. */
@@ -9,11 +11,6 @@ const GENERIC_CODECS = new Map([
   ["video/x-vp9", "vp09.00.51.08"],
   ["video/x-av1", "av01.0.13M.08"],
 ]);
-
-/** @param {Uint8Array} bytes */
-function formatHexadecimal(bytes) {
-  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
-}
 
 /**
  * Returns the profile, the constraints and the level in an H.264 byte stream, or nothing.

@@ -1,3 +1,4 @@
+import { decodeBase64, formatHexadecimal } from "./encoding.js";
 import { callHandler } from "./error.js";
 import { signDelegation } from "./keys.js";
 import { Robot } from "./robot.js";
@@ -84,6 +85,11 @@ export class Connection {
 
   get isClosed() {
     return this.#session.isClosed;
+  }
+
+  /** What follows the name and "#" in the gateways' logs, and in the rows of `mpdgram reconcile`. */
+  get operatorId() {
+    return formatHexadecimal(decodeBase64(this.#challenge?.operatorKey ?? "").subarray(0, 8));
   }
 
   /** The least recent round-trip time between the page and the console. */

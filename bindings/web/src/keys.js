@@ -1,9 +1,6 @@
-const ALGORITHM = "Ed25519";
+import { decodeBase64, encodeBase64 } from "./encoding.js";
 
-/** @param {ArrayBuffer} bytes */
-function encodeBase64(bytes) {
-  return btoa(String.fromCharCode(...new Uint8Array(bytes)));
-}
+const ALGORITHM = "Ed25519";
 
 /**
  * Returns a key pair whose private key no script can read. IndexedDB can store it.
@@ -33,7 +30,7 @@ export async function signDelegation(keyPair, grant, { operatorKey, expiryTime }
   expiry.setBigUint64(0, BigInt(expiryTime));
   const message = new Uint8Array([
     ...encoder.encode("mpdgram delegation"),
-    ...Array.from(atob(operatorKey), (character) => character.charCodeAt(0)),
+    ...decodeBase64(operatorKey),
     ...new Uint8Array(expiry.buffer),
     ...encoder.encode(grant),
   ]);

@@ -18,6 +18,8 @@ import { decodeMessage, encodeMessage } from "./records.js";
 const SILENCE_TIMEOUT_MS = 15_000;
 /** Commands behind this many bytes would be late. */
 const MAX_BUFFERED_BYTES = 128 * 1024;
+/** Twice this many fit the 16 KiB of a record's header. */
+const MAX_RECEIPT_COUNT = 400;
 
 /** The WebSocket of a connection: its clock, receipts, requests and commands. */
 export class Session {
@@ -49,13 +51,9 @@ export class Session {
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onmessage = (event) => this.#handleMessage(event.data);
     // A browser does not tell a script why a WebSocket has failed.
-    this.#socket.onclose = () =>
-      this.close(
-        new ConsoleError(
-          "disconnected",
-          "the console is unreachable, or refuses this page's origin",
-        ),
-      );
+    let cause = "the console is unreachable, or refuses this page's origin";
+    this.#socket.onopen = () => (cause = "the connection to the console was lost");
+    this.#socket.onclose = () => this.close(new ConsoleError("disconnected", cause));
     this.#silenceTimer = setInterval(() => {
       if (this.silenceMs > SILENCE_TIMEOUT_MS) {
         this.close(new ConsoleError("silent", "the console does not answer"));
@@ -147,9 +145,9 @@ export class Session {
   }
 
   #takeReceipts() {
-    const record = { type: "receipts", ...this.#receipts };
-    this.#receipts = { delivered: [], missed: [] };
-    return [record];
+    const delivered = this.#receipts.delivered.splice(0, MAX_RECEIPT_COUNT);
+    const missed = this.#receipts.missed.splice(0, MAX_RECEIPT_COUNT);
+    return [{ type: "receipts", delivered, missed }];
   }
 
   /** @param {ArrayBuffer} message */

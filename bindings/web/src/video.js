@@ -129,10 +129,15 @@ export class VideoSubscription {
     const config = makeDecoderConfig(this.#caps, keyframe);
     // Only a software decoder is known to accept a frame that lacks slices.
     const needsSoftware = this.#options.conceals && config.codec.startsWith("avc1");
-    this.#decoder.configure({
-      ...config,
-      optimizeForLatency: true,
-      hardwareAcceleration: needsSoftware ? "prefer-software" : "no-preference",
+    config.hardwareAcceleration = needsSoftware ? "prefer-software" : "no-preference";
+    config.optimizeForLatency = true;
+    this.#decoder.configure(config);
+    // Chromium's decoder reports an unsupported codec like any other failure.
+    const caps = this.#caps;
+    VideoDecoder.isConfigSupported(config).then(({ supported }) => {
+      if (!supported && caps === this.#caps) {
+        this.#handleError(new DOMException(`it lacks ${config.codec}`, "NotSupportedError"));
+      }
     });
   }
 
@@ -161,7 +166,7 @@ export class VideoSubscription {
 
   /** @param {Error} error */
   #handleError(error) {
-    this.#isUnsupported = error.name === "NotSupportedError";
+    this.#isUnsupported ||= error.name === "NotSupportedError";
     this.#stallCause = `This browser cannot decode the video: ${error.message}`;
     this.#awaitKeyframe();
   }
