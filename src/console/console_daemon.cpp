@@ -31,6 +31,7 @@ class ConsoleDaemon final : public PageRegistry {
             AccessRules{issuers_.make_verifier(), list_names(config.robots)})),
         slots_(config.station.endpoint.state_directory, config.max_page_count),
         supervisor_(std::move(supervisor)) {
+    slots_.create_directories();
     while (services_.size() < config.worker_count) {
       add_service();
     }
@@ -76,6 +77,13 @@ class ConsoleDaemon final : public PageRegistry {
   }
 
  private:
+  void post_to_services(const std::function<void(ConsoleService&)>& task) {
+    for (std::size_t index = 0; index < services_.size(); ++index) {
+      supervisor_.get_worker(index).post_task(
+          [service = services_[index], task] { task(*service); });
+    }
+  }
+
   void add_service() {
     RobotConfig endpoint = config_.station.endpoint;
     endpoint.state_directory /= fmt::format("worker-{}", services_.size());
@@ -84,7 +92,9 @@ class ConsoleDaemon final : public PageRegistry {
     daemon::Worker& worker = supervisor_.get_worker(services_.size());
     auto service = std::make_unique<ConsoleService>(
         PageContext{config_, std::make_shared<driver::GatewayStore>(endpoint, true), rules_},
-        worker.get_poller());
+        worker.get_poller(), [this](const membership::SignedList& list) {
+          post_to_services([list](ConsoleService& other) { other.offer_gateway_list(list); });
+        });
     services_.push_back(service.get());
     worker.set_service(std::move(service));
   }
@@ -94,12 +104,9 @@ class ConsoleDaemon final : public PageRegistry {
     if (issuers_.poll_file(is_requested) || robots) {
       const auto rules = std::make_shared<const AccessRules>(AccessRules{
           issuers_.make_verifier(), robots ? list_names(*robots) : get_rules()->robot_names});
+      post_to_services([rules](ConsoleService& service) { service.set_rules(rules); });
       const std::scoped_lock lock{mutex_};
       rules_ = rules;
-      for (std::size_t index = 0; index < services_.size(); ++index) {
-        supervisor_.get_worker(index).post_task(
-            [service = services_[index], rules] { service->set_rules(rules); });
-      }
     }
     if (is_requested) {
       const auto result = server_->reload_certificate();

@@ -56,9 +56,6 @@ class PageConnection final : public SocketHandler {
     if (const auto result = check_all(slot, events); !result) {
       return tl::unexpected{CloseNotice{CloseCode::full, result.error().message}};
     }
-    // The log reports a directory that it cannot use, and the page works without one.
-    std::error_code error;
-    create_directories((*slot)->state_directory, error);
     events_ = std::move(*events);
     socket_.lock()->mark_authorized(kMaxPageMessageSize);
     registry_.start_page(

@@ -27,11 +27,16 @@ class PageSlots {
   PageSlots(std::filesystem::path state_directory, std::size_t max_count)
       : state_directory_(std::move(state_directory)), max_count_(max_count) {}
 
+  /// Precedes the pages, none of which may wait for the disk. Their logs report a failure.
+  void create_directories() const;
+
   /// Returns the lowest free slot, which is in use until the result is destroyed. That must precede
   /// this object's destruction.
   [[nodiscard]] Result<std::shared_ptr<const PageSlot>> reserve_slot(const std::string& name);
 
  private:
+  [[nodiscard]] std::filesystem::path get_directory(std::size_t index) const;
+
   std::filesystem::path state_directory_;
   std::size_t max_count_;
   std::mutex mutex_;

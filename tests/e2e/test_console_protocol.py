@@ -6,7 +6,7 @@ import json
 import signal
 import ssl
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import pytest
@@ -22,14 +22,15 @@ CHANNEL = 5
 class Site:
     """The robot r1 with a local client, its gateway, and a console."""
 
-    def __init__(self, fleet: Fleet, clients: ClientGroup, *console_arguments: object) -> None:
+    def __init__(self, fleet: Fleet, clients: ClientGroup, *console_arguments: object,
+                 gateway_arguments: Sequence[str] = ()) -> None:
         self.clients = clients
         self.payload_numbers = itertools.count()
         self.issuer = Issuer()
         self.issuers_path = fleet.directory / "issuers.txt"
         self.issuers_path.write_text(f"platform {self.issuer.public_key}\n")
         key = fleet.authorize_robot("r1")
-        self.gateway = fleet.start_gateway(f"--issuers={self.issuers_path}")
+        self.gateway = fleet.start_gateway(f"--issuers={self.issuers_path}", *gateway_arguments)
         # Only a release can end this lease during a test.
         self.robot = fleet.start_robot(key, [self.gateway], "--lease-ms=60000")
         self.application = clients.attach_client(self.robot, [CHANNEL])
@@ -209,6 +210,24 @@ def test_logs_resolve_the_commands_of_a_crashed_console(fleet: Fleet, site: Site
             if abs(row["first_sequence"] - first_sequence) < 10_000 and row["count"] > 0]
     assert "delivered" in {row["resolution"] for row in rows}, result.stdout
     assert all("alice" in row["robot"] for row in rows)
+
+
+def test_every_worker_keeps_the_gateways_that_one_page_has_learned(
+        fleet: Fleet, clients: ClientGroup) -> None:
+    authority = fleet.create_authority()
+    list_path = fleet.write_gateway_list(
+        fleet.directory / "gateways.txt",
+        f"version 1\n{fleet.generate_key('unused.key')}@{fleet.open_application().address}\n")
+    site = Site(fleet, clients, f"--authority={authority.public_key}",
+                gateway_arguments=[f"--gateways={list_path}"])
+    successor = fleet.start_gateway(f"--issuers={site.issuers_path}", name="successor")
+    site.open_driver()
+    fleet.write_gateway_list(list_path, f"version 2\n{site.gateway.contact}\n{successor.contact}\n")
+    successor.wait_for_log("operator/alice")
+    site.console.wait_for_log("learned version 2", 2)
+    site.gateway.stop(signal.SIGKILL)
+    site.console.open_page("bob")  # It is the first page of the second worker.
+    successor.wait_for_log("operator/bob")
 
 
 def create_certificate(directory: Path) -> ssl.SSLContext:
