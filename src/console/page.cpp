@@ -42,6 +42,7 @@ Result<std::unique_ptr<Page>> Page::open(const PageContext& context,
     auto page = std::make_unique<Page>(admission, std::move(poller));
     return daemon::open_embedded_operator(config, context.gateways, page->poller_)
         .and_then([&](std::unique_ptr<daemon::EmbeddedOperator> service) {
+          service->get_station().skip_epochs(admission.authorization.latest_epoch);
           page->service_ = std::move(service);
           return PagePort::add_to_operator(*page->service_, page->admission_, context.rules);
         })

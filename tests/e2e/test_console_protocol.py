@@ -157,6 +157,16 @@ def test_renewal_keeps_the_lease_and_removing_the_issuer_ends_it(site: Site) -> 
     assert page.wait_for_record("close")["code"] == "expired"
 
 
+def test_epochs_continue_those_of_the_pages_earlier_connections(site: Site) -> None:
+    page = site.console.connect_page()
+    grant = site.issuer.sign_grant("alice", page.public_key)
+    page.send_record("proof", **page.make_proof(grant), latestEpoch=2**50)
+    page.wait_for_record("identity")
+    page.request_access("observe")
+    page.wait_for_state(observation="active")
+    assert page.list_records("state")[-1]["epoch"] > 2**50
+
+
 def test_connection_needs_the_origin_and_a_fresh_proof(fleet: Fleet, site: Site) -> None:
     port = site.console.address.split(":")[1]
     for origin in (None, "null", f"http://rebound.example:{port}"):

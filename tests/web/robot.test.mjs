@@ -163,6 +163,14 @@ test("each command has one outcome, also when the connection ends", async () => 
   assert.equal(robot.state.error, "the grant has expired");
 });
 
+test("the end of the connection resets the epoch of an unreachable robot", () => {
+  const resets = [];
+  openRobot().onreset = (reset) => resets.push(reset);
+  receiveRecords({ type: "state", robot: "r1", epoch: 9, state: { isReachable: false } });
+  socket.onclose();
+  assert.deepEqual(resets, [{ epoch: 9, reason: "daemon_lost" }]);
+});
+
 test("H.264's profile comes from the caps or from the byte stream", () => {
   const stream = Uint8Array.of(0, 0, 0, 1, 9, 16, 0, 0, 1, 0x67, 0x42, 0xc0, 0x1e);
   assert.equal(makeDecoderConfig("video/x-h264", stream).codec, "avc1.42c01e");

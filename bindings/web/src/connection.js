@@ -22,6 +22,9 @@ import { Session } from "./session.js";
  * @property {string | URL} [url] By default, /socket of the page's origin.
  */
 
+/** Of all connections of this page, so that its epochs keep increasing after another `connect`. */
+let latestEpoch = 0;
+
 /**
  * Connects to a console, and proves the grant's key. It rejects with a ConsoleError.
  * @param {ConnectOptions} options
@@ -136,6 +139,7 @@ export class Connection {
         grant,
         expiryTime: challenge.expiryTime,
         signature,
+        latestEpoch,
       });
       if (reply.type === "identity") {
         this.#grant = grant;
@@ -153,6 +157,7 @@ export class Connection {
    */
   #passToRobot(header, payload) {
     if ("robot" in header) {
+      latestEpoch = Math.max(latestEpoch, "epoch" in header ? header.epoch : 0);
       this.#robots.get(header.robot)?.handleRecord(header, payload);
     }
   }

@@ -18,7 +18,7 @@
  *   Only a keyframe has `caps`.
  * @typedef {Item & {type: "stall", cause: string}} StallItem
  * @typedef {DatagramItem | FrameItem | StallItem
- *   | {type: "state", robot: string, state: import("./robot.js").RobotState}
+ *   | {type: "state", robot: string, epoch: number, state: import("./robot.js").RobotState}
  *   | {type: "gap", robot: string, epoch: number, firstSequence: number, count: number}
  *   | {type: "reset", robot: string, epoch: number, reason: string}} RobotRecord
  *

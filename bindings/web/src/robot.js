@@ -63,6 +63,8 @@ export class Robot {
   /** @type {((reset: {epoch: number, reason: string}) => void) | null} */
   onreset = null;
   #session;
+  /** The epoch that awaits its reset, or 0. */
+  #epoch = 0;
   /** @type {Map<number, VideoSubscription | {onDatagram: (datagram: Datagram) => void}>} */
   #subscriptions = new Map();
 
@@ -157,6 +159,9 @@ export class Robot {
    * @param {Uint8Array} payload
    */
   handleRecord(record, payload) {
+    if ("epoch" in record) {
+      this.#epoch = record.type === "reset" ? 0 : record.epoch;
+    }
     if (record.type === "state") {
       this.state = record.state;
       callHandler(this.onchange, this.state);
@@ -187,8 +192,8 @@ export class Robot {
         subscription.close();
       }
     }
-    if (this.state.isReachable) {
-      callHandler(this.onreset, { epoch: 0, reason: error ? "daemon_lost" : "closed" });
+    if (this.#epoch !== 0) {
+      callHandler(this.onreset, { epoch: this.#epoch, reason: error ? "daemon_lost" : "closed" });
     }
     this.state = { ...IDLE_STATE, error: error?.message ?? "" };
     callHandler(this.onchange, this.state);

@@ -20,7 +20,7 @@ Result<Authorization> verify_proof(const AccessRules& rules, const PublicKey& op
       return make_error("{}", describe_grant_error(grant.error()));
     }
     return Authorization{proof.request_id, std::move(*grant), token->expiry_time,
-                         std::move(*credential)};
+                         std::move(*credential), proof.latest_epoch};
   });
 }
 

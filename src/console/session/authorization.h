@@ -25,6 +25,7 @@ struct Authorization {
   Grant grant;                   ///< It expires with the token or with the delegation.
   GrantTime token_expiry_time;
   grant::Credential credential;
+  Epoch latest_epoch = 0;  ///< See Proof.
 };
 
 [[nodiscard]] Challenge make_challenge(const PublicKey& operator_key, GrantTime wall_time);

@@ -33,6 +33,7 @@ struct Proof {
   std::string token;
   std::chrono::sys_seconds expiry_time;
   crypto::Signature signature{};
+  Epoch latest_epoch = 0;  ///< Of the page's earlier connections. This one's are greater.
 };
 
 /// Answers one message that starts with a ClockNotice, as soon as the page has read it.
@@ -112,6 +113,7 @@ struct ClockNotice {
 
 struct RobotState {
   std::string robot_name;
+  Epoch epoch = 0;  ///< 0 without a connection.
   AccessChange access;
   std::string holder_name;
   bool is_reachable = false;

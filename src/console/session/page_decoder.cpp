@@ -23,6 +23,7 @@ class HeaderReader {
   explicit HeaderReader(const nlohmann::json& header) : header_(header) {}
 
   [[nodiscard]] const char* get_invalid_member() const { return invalid_member_; }
+  [[nodiscard]] bool has_member(const char* key) const { return header_.contains(key); }
 
   std::uint64_t read_integer(const char* key, std::uint64_t maximum = kMaxExactInteger) {
     return convert_integer(key, find_member(key), maximum);
@@ -100,7 +101,8 @@ PageRecord read_record(HeaderReader& header, std::string_view type, Payload payl
     return Proof{header.read_integer("request"), header.read_text("grant", kMaxHeaderSize),
                  std::chrono::sys_seconds{std::chrono::seconds{
                      header.read_integer("expiryTime", std::uint64_t{1} << 40U)}},
-                 header.read_signature("signature")};
+                 header.read_signature("signature"),
+                 header.has_member("latestEpoch") ? header.read_integer("latestEpoch") : 0};
   }
   if (type == "acknowledgement") {
     return Acknowledgement{header.read_number("pageTime", -kMaxMilliseconds, kMaxMilliseconds)};

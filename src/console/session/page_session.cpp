@@ -293,8 +293,10 @@ void PageSession::update_state(Robot& robot, const Event& event) {
   } else if (const auto* const reachability = std::get_if<Reachability>(&event.detail)) {
     state.is_reachable = reachability->is_reachable;
   } else if (std::holds_alternative<Connected>(event.detail)) {
+    state.epoch = event.epoch;
     state.is_reachable = true;
   } else if (const auto* const reset = std::get_if<Reset>(&event.detail)) {
+    state.epoch = 0;
     state.is_reachable = false;
     flush_gap(robot);
     output_.push_record(ResetNotice{state.robot_name, event.epoch, reset->reason});

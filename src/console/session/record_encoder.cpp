@@ -92,6 +92,7 @@ struct RecordEncoder {
     return join_record(
         {{"type", "state"},
          {"robot", state.robot_name},
+         {"epoch", std::uint64_t{state.epoch}},
          {"state",
           {{"lease", to_string(state.access.lease)},
            {"observation", to_string(state.access.observation)},

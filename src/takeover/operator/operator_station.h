@@ -35,6 +35,10 @@ class OperatorStation {
   [[nodiscard]] SendResult send_commands(PeerId robot, Batch batch, const SendOptions& options);
   /// Tells the gateways at once if an application reads a further channel.
   void announce_readers();
+  /// Makes all later epochs greater than `epoch`.
+  void skip_epochs(Epoch epoch) {
+    context_.config.latest_epoch = std::max(context_.config.latest_epoch, epoch);
+  }
   /// Bounds the rate that the driven robot publishes, from the next request on. 0 ends the limit.
   void limit_rate(std::uint64_t bits_per_second) { context_.max_bits_per_second = bits_per_second; }
 
