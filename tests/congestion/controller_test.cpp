@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/path/congestion/delay_target.h"
 #include "transfer/transfer_pair.h"
 
 namespace mpdgram::connection {
@@ -70,6 +71,30 @@ TEST(DelayTargetTest, RandomLossLowersOnlyTheRateOfCcid2) {
   pair.link.loss_ratio = reference.link.loss_ratio = 0.05;
   EXPECT_GE(pair.measure_ratio(20s), 0.94);
   EXPECT_LT(reference.measure_ratio(), 0.5);
+}
+
+TEST(DelayTargetTest, InheritedAbsenceOfLimitReplacesLimitOfStandby) {
+  const estimation::PathModel model;
+  const congestion::PathConditions path{.now = TimePoint{1h}, .model = model};
+  const path::EndpointContext endpoint;
+  congestion::DelayTarget controller{endpoint.mechanisms};
+  controller.inherit_limit(path, {wire::LimitSummary::Kind::congested, 12'000});
+  ASSERT_FALSE(std::isinf(controller.get_rate_limit(path.now, 40ms)));
+  controller.inherit_limit(path, {});
+  EXPECT_TRUE(std::isinf(controller.get_rate_limit(path.now, 40ms)));
+}
+
+TEST(DelayTargetTest, InheritedPolicerKeepsItsTokens) {
+  const estimation::PathModel model;
+  const congestion::PathConditions path{.now = TimePoint{1h}, .model = model};
+  const path::EndpointContext endpoint;
+  congestion::DelayTarget previous{endpoint.mechanisms};
+  previous.handle_shaper(path.now - 1s, {.rate = 100'000, .depth = 20'000});
+  congestion::DelayTarget next{endpoint.mechanisms};
+  next.inherit_limit(path, previous.summarize_limit(path.now));
+  const congestion::SendLimit limit = next.get_limit(path.now, Priority::normal, {});
+  EXPECT_GT(limit.tokens, 19'000);
+  EXPECT_GT(limit.credit, 0);
 }
 
 TEST(DelayTargetTest, IdlePathTakesFullLoadAtOnce) {

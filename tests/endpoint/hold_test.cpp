@@ -53,6 +53,19 @@ TEST(HoldQueueTest, AdmitsBatchOnlyIfItAndThoseThatItPassesStayOnTime) {
   EXPECT_TRUE(can_admit({.lifetime = 200ms}));
 }
 
+TEST(HoldQueueTest, SmallBatchMayPassOneThatHasNoSlack) {
+  robot::HoldQueue queue;
+  const std::vector<std::byte> bytes(1000);
+  queue.push_batch({}, 0, std::array{Payload{bytes}}, {});
+  const auto can_admit = [&](std::size_t size) {
+    return queue.can_admit({}, std::array{Payload{bytes}.first(size)},
+                           {.channel = 1, .priority = Priority::high}, TimePoint{141ms},
+                           {.bits_per_second = 1'000'000});
+  };
+  EXPECT_TRUE(can_admit(100));
+  EXPECT_FALSE(can_admit(500));
+}
+
 TEST(HoldQueueTest, OldestBatchIsDueBeyondCapacity) {
   robot::HoldQueue queue;
   for (SendId id = 0; id <= robot::HoldQueue::kCapacity; id += 2) {

@@ -54,6 +54,13 @@ TEST_F(PathModelTest, TrainsRevealLinkRateWhichOutlastsIdlePeriod) {
   EXPECT_NEAR(model.get_capacity(now + 10s), rate, 0.05 * rate);
 }
 
+TEST_F(PathModelTest, ShortPausesBetweenTrainsDoNotRaiseRate) {
+  jitter = 8ms;
+  send_trains(5, 100, 200ms);
+  send_trains(300, 3, 3300us);
+  EXPECT_LT(model.get_capacity(now), 1.15 * rate);
+}
+
 TEST_F(PathModelTest, PacedStreamDoesNotConfirmRateThatIsFarTooLow) {
   rate = 30e3;
   send_trains(5, 10, 1s);

@@ -25,6 +25,27 @@ TEST(LifetimeMixTest, UrgentDatagramsDiscardNoPredecessorsOnSlowerPath) {
   }
 }
 
+TEST(LifetimeMixTest, LongLifetimeDoesNotKeepItsChannelBehindMessageOfAnother) {
+  const Report report = simulate_parts({R"(
+    duration_s = 10
+    warmup_s = 3
+    path = [{name = "a", delay_ms = 25, rate_mbps = 5}]
+    traffic = [{channel = 9, rate_pps = 1.9, size_bytes = 120000, lifetime_ms = 900},
+               {channel = 10, rate_pps = 11, size_bytes = 100, lifetime_ms = 1000},
+               {name = "short", channel = 10, rate_pps = 40, size_bytes = 100}])"});
+  EXPECT_GE(report.get_on_time_ratio("short"), kPromisedRatio);
+}
+
+TEST(LifetimeMixTest, QueueOfMessageLeavesTimeForWholeFrame) {
+  const Report report = simulate_parts({R"(
+    duration_s = 15
+    warmup_s = 4
+    path = [{name = "a", delay_ms = 57, jitter_ms = 1, rate_mbps = 9}]
+    traffic = [{name = "video", age_ms = 23, rate_pps = 66, size_bytes = 1100, burst = 6},
+               {channel = 9, rate_pps = 1.7, size_bytes = 96000, lifetime_ms = 600}])"});
+  EXPECT_GE(report.get_on_time_ratio("video"), kPromisedRatio);
+}
+
 TEST(LifetimeMixTest, PacketsThatAreReorderedWithinTheirLifetimeAreDelivered) {
   EXPECT_GE(compute_mean_on_time_ratio({R"(
     duration_s = 10

@@ -208,13 +208,13 @@ TEST(SearchSeedTest, NothingIsLostAfterPlannedMoveOnTwoPathsWithLittleSlack) {
 }
 
 TEST(SearchSeedTest, NothingIsLostInPlannedMoveWithJitter) {
-  std::string failures;
-  for (const std::uint64_t seed :
-       {1'002'960, 3'000'852, 3'001'976, 5'800'104, 74'001'732, 74'002'176}) {
-    failures += find_failure_with_operators(seed);
-  }
-  expect_known_issue("A datagram can be lost shortly after a planned move", failures.empty(),
-                     failures);
+  expect_no_failures_with_operators({3'000'852, 3'001'976, 5'800'104, 74'001'732, 74'002'176});
+}
+
+TEST(SearchSeedTest, NothingIsLostInPlannedMoveOnLegsThatLeaveLittleTime) {
+  const std::string failure = find_failure_with_operators(1'002'960);
+  expect_known_issue("A datagram can be lost shortly after a planned move", failure.empty(),
+                     failure);
 }
 
 TEST(SearchSeedTest, MoveWaitsForLastPacketOfMessage) {
@@ -222,7 +222,8 @@ TEST(SearchSeedTest, MoveWaitsForLastPacketOfMessage) {
 }
 
 TEST(SearchSeedTest, ObserversAndSwitchesKeepGuarantees) {
-  for (const std::uint64_t seed : {8, 212, 377, 930, 5255, 5897}) {
+  for (const std::uint64_t seed :
+       {8, 16, 212, 377, 930, 5255, 5897, 7'000'016, 7'003'632, 7'008'752}) {
     search_scenarios({.first_seed = seed, .scenario_count = 1, .has_observers = true},
                      [](const SearchResult& result) {
                        EXPECT_EQ(result.failure, "") << "seed " << result.seed;
@@ -255,32 +256,13 @@ TEST(SearchSeedTest, EndOfOldDownlinkFollowsConnectedOfNewGateway) {
 }
 
 TEST(SearchSeedTest, PlannedMoveRefusesNoDatagramThatCouldWait) {
-  // About one seed in four shows the issue in this scenario.
   const std::string text = generate_search_scenario({.has_operators = true}, 52'001'496).text;
   auto scenario = scenario::parse_scenario(text, "move.toml").value();
-  std::string failure;
-  for (scenario.seed = 1; scenario.seed <= 20 && failure.empty(); ++scenario.seed) {
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
     const auto examples =
         simulate_scenario(scenario, {.thread_count = 1}).value().at("violation_examples");
-    ASSERT_EQ(examples.size(), examples.count("planned_move_loss")) << examples;
-    // A loss is another known issue.
-    failure =
-        examples.dump().find("needlessly refused") != std::string::npos ? examples.dump() : "";
+    EXPECT_TRUE(examples.empty()) << "seed " << scenario.seed << ": " << examples;
   }
-  expect_known_issue("A planned move can refuse a datagram that could have waited", failure.empty(),
-                     failure);
-}
-
-TEST(SearchSeedTest, NewConnectionRefusesNoDatagramBehindLongMessage) {
-  const std::string text =
-      generate_search_scenario({.has_operators = true, .has_observers = true}, 16).text;
-  const auto examples =
-      simulate_scenario(scenario::parse_scenario(text, "move.toml").value(), {.thread_count = 1})
-          .value()
-          .at("violation_examples");
-  ASSERT_EQ(examples.size(), examples.count("planned_move_loss")) << examples;
-  expect_known_issue("A planned move can refuse a datagram that could have waited",
-                     examples.empty(), examples.dump());
 }
 
 TEST(SearchSeedTest, LifetimeFromNearerGatewayKeepsQueueOfMessageShort) {

@@ -38,8 +38,11 @@ bool DepartureGate::admit_offer(TimePoint now, Batch batch, const SendOptions& o
   const connection::Transfer& transfer = connection_.get_transfer();
   const Duration flush_time =
       transfer.is_robot() ? 0s : transfer.estimate_flush_time(now, byte_count);
+  // Refusing a small batch shortens the wait only if the queue consists of such batches.
   if (is_limited_ &&
-      (is_long || (flush_time > flush_time_limit_ && options.priority != Priority::high))) {
+      (is_long || (flush_time > flush_time_limit_ && options.priority != Priority::high)) &&
+      (byte_count > send::kMaxSmallBatchBytes ||
+       (!queued_batch_ && is_queue_long(now, byte_count)))) {
     return false;
   }
   if (has_long_lifetime && byte_count > send::count_packet_bytes(kMaxPayloadSize)) {

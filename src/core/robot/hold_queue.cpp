@@ -80,11 +80,13 @@ bool HoldQueue::can_admit(TimePoint now, Batch batch, const SendOptions& options
   return std::ranges::all_of(schedule, [&](const auto& entry) {
     const auto [priority, deadline, byte_count] = entry;
     total_count += byte_count;
-    // Refusing one packet cannot save a batch that seems to be late without it too.
+    // Refusing one packet cannot save a batch that seems to be late without it too, and `rate` is
+    // too imprecise to blame a small one.
     return std::pair{priority, deadline} < std::pair{std::get<0>(offer), std::get<1>(offer)} ||
            is_on_time(total_count, deadline) ||
            (size.packet_count == 1 && entry > offer &&
-            !is_on_time(total_count - size.byte_count, deadline));
+            (size.byte_count <= send::kMaxSmallBatchBytes ||
+             !is_on_time(total_count - size.byte_count, deadline)));
   });
 }
 

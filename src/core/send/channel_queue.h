@@ -21,6 +21,9 @@ namespace mpdgram::send {
   return size + count_packets(size) * wire::kDataPacketOverhead;
 }
 
+/// A batch of this size, by count_packet_bytes, delays others by under 1 ms at 4 Mbit/s.
+inline constexpr std::size_t kMaxSmallBatchBytes = 400;
+
 /// What remains of a batch.
 struct QueuedBatch {
   QueuedBatch() = default;
@@ -29,7 +32,7 @@ struct QueuedBatch {
   [[nodiscard]] bool has_started() const { return !is_first_datagram || offset > 0; }
   /// Orders the batches of one priority: the sparse ones first, and then by deadline.
   [[nodiscard]] TimePoint get_sort_time() const {
-    return is_sparse ? deadline - kMaxLifetime : deadline;
+    return deadline - (is_sparse ? kMaxLifetime : sort_lead);
   }
   /// Returns true for lease messages, and for the `high` datagrams of a takeover.
   [[nodiscard]] bool is_takeover_control() const {
@@ -44,6 +47,7 @@ struct QueuedBatch {
   /// The latest sort time of this batch and of those before it on its channel.
   TimePoint effective_sort_time;
   Duration lifetime{};
+  Duration sort_lead{};  ///< By how much it is more urgent than its deadline.
   std::size_t remaining_count = 0;
   std::size_t remaining_bytes = 0;  ///< By count_packet_bytes.
   std::size_t packet_count = 0;     ///< Of the whole batch, by count_packets.

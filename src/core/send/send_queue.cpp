@@ -55,6 +55,7 @@ void SendQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch payloa
       now, static_cast<double>(batch.remaining_bytes));
   if (batch.lifetime <= kMaxShortLifetime) {
     expect_lifetime(now, remaining_time, endpoint.relay_delay);
+    short_batch_bytes_ = std::max(short_batch_bytes_ * 63 / 64, batch.remaining_bytes);
   }
 }
 

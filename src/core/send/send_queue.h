@@ -78,6 +78,8 @@ class SendQueue {
                                                    std::size_t bytes_ahead = 0) const;
   /// Returns the bytes per second that were recently admitted with at most kMaxShortLifetime.
   [[nodiscard]] double get_short_lifetime_rate(TimePoint now) const;
+  /// Returns about the size of the largest recent batch among those.
+  [[nodiscard]] std::size_t get_short_batch_bytes() const { return short_batch_bytes_; }
   /// Describes the traffic that may have to follow a batch through a link's queue.
   /// Updates the ShortestLifetime as a batch with `remaining_time` would, if that is short.
   void expect_lifetime(TimePoint now, Duration remaining_time, Duration relay_delay);
@@ -134,6 +136,7 @@ class SendQueue {
   void subtract_bytes(const QueuedBatch& batch, std::size_t byte_count);
 
   ShortestLifetime shortest_lifetime_;
+  std::size_t short_batch_bytes_ = 0;
   std::size_t datagram_count_ = 0;
   /// The channels with batches, and a few others that keep their storage.
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Entry>> channels_;

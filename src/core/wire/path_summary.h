@@ -42,10 +42,11 @@ struct LimitSummary {
   std::uint32_t size = 0;
   /// For how long traffic has used up a policer's tokens since its measurement.
   std::uint16_t age_milliseconds = 0;
+  std::uint32_t token_bytes = 0;  ///< What a policer's bucket holds.
 
-  using Fields =
-      FieldList<Field<1, &LimitSummary::kind>, Field<2, &LimitSummary::rate>,
-                Field<3, &LimitSummary::size>, Field<4, &LimitSummary::age_milliseconds>>;
+  using Fields = FieldList<Field<1, &LimitSummary::kind>, Field<2, &LimitSummary::rate>,
+                           Field<3, &LimitSummary::size>, Field<4, &LimitSummary::age_milliseconds>,
+                           Field<5, &LimitSummary::token_bytes>>;
   friend bool operator==(const LimitSummary&, const LimitSummary&) = default;
 };
 

@@ -12,16 +12,23 @@ constexpr Duration kMaxOverlap = std::chrono::seconds{1};
 }  // namespace
 
 void CommandRoute::set_link(Link& link, bool is_planned_move) {
-  previous_link_ = is_planned_move ? link_ : nullptr;
-  link_ = &link;
-  previous_message_ = std::exchange(message_, {});
-  switched_substreams_.clear();
-  overlap_end_time_ = link.station.get_time() + kMaxOverlap;
+  if (link_ != &link) {
+    previous_link_ = is_planned_move ? link_ : nullptr;
+    link_ = &link;
+    overlap_end_time_ = link.station.get_time() + kMaxOverlap;
+    has_successor_ = false;
+  }
+}
+
+bool CommandRoute::has_old_message(const Substream& substream) const {
+  return substream.link == previous_link_ && link_->station.get_time() < substream.message_deadline;
 }
 
 bool CommandRoute::is_old_link_busy() const {
-  return previous_link_ != nullptr &&
-         link_->station.get_time() < std::min(overlap_end_time_, previous_message_.deadline) &&
+  const auto has_message = [this](const auto& entry) { return has_old_message(entry.second); };
+  return link_->station.get_time() < overlap_end_time_ &&
+         ((has_successor_ && link_->has_queued_datagrams()) ||
+          std::ranges::any_of(substreams_, has_message)) &&
          previous_link_->get_status().is_responsive;
 }
 
@@ -34,31 +41,37 @@ bool CommandRoute::release_previous_link() {
 }
 
 Link& CommandRoute::select_link(Batch batch, const SendOptions& options) const {
-  const bool can_wait =
-      switched_substreams_.contains(get_substream_id(options.channel, options.subchannel)) ||
-      (is_message(batch, options) &&
-       link_->compute_deadline(options) >= previous_message_.deadline);
+  const auto entry = substreams_.find(get_substream_id(options.channel, options.subchannel));
+  if (previous_link_ == nullptr || entry == substreams_.end() || entry->second.link == link_) {
+    return *link_;
+  }
+  const Substream& substream = entry->second;
+  // A later message can wait for the old link, and its successors wait behind it on any link.
+  const bool can_wait = substream.is_message(batch, options) &&
+                        (!has_old_message(substream) ||
+                         link_->compute_deadline(options) >= substream.message_deadline);
   return can_wait || !is_old_link_busy() ? *link_ : *previous_link_;
 }
 
 void CommandRoute::record_batch(const Link& link, SendId first_send_id, Batch batch,
                                 const SendOptions& options) {
-  min_lifetime_ = std::min(min_lifetime_, options.lifetime);
-  if (is_message(batch, options)) {
-    Message& message = &link == link_ ? message_ : previous_message_;
-    message = {first_send_id + (batch.size() - 1),
-               std::max(message.deadline, link.compute_deadline(options))};
-    if (&link == link_) {
-      switched_substreams_.insert(get_substream_id(options.channel, options.subchannel));
-    }
+  Substream& substream = substreams_[get_substream_id(options.channel, options.subchannel)];
+  substream.min_lifetime = std::min(substream.min_lifetime, options.lifetime);
+  if (substream.link != &link) {
+    has_successor_ |= has_old_message(substream);
+    substream = {&link, substream.min_lifetime};
+  }
+  if (substream.is_message(batch, options)) {
+    substream.message_send_id = first_send_id + (batch.size() - 1);
+    substream.message_deadline = link.compute_deadline(options);
   }
 }
 
-void CommandRoute::handle_report(const OutcomeReport& report) {
-  for (Message* const message : {&message_, &previous_message_}) {
-    if (message->last_send_id >= report.first_send_id &&
-        message->last_send_id < report.first_send_id + report.count) {
-      *message = {};
+void CommandRoute::handle_report(const Link& link, const OutcomeReport& report) {
+  for (auto& [id, substream] : substreams_) {
+    if (substream.link == &link && substream.message_send_id >= report.first_send_id &&
+        substream.message_send_id < report.first_send_id + report.count) {
+      substream.message_deadline = TimePoint::min();
     }
   }
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "takeover/operator/link.h"
 
@@ -11,8 +11,7 @@ namespace mpdgram::takeover {
 /// In a planned move, the robot receives from both gateways and restores the order. Commands switch
 /// at once, unless a *message*, a long batch with a long lifetime, is on the old link. The old
 /// gateway would fill the robot's link with it, and a command of its substream could not wait for
-/// it. So they stay until its outcome, except for later messages, which can wait, and their
-/// successors.
+/// it. So they stay until its outcome, or until the next message has left on the new link.
 class CommandRoute {
  public:
   /// In a planned move, the old link stays in use until release_previous_link.
@@ -26,7 +25,7 @@ class CommandRoute {
   /// Notes that `link` has accepted `batch` with the identifiers from `first_send_id`.
   void record_batch(const Link& link, SendId first_send_id, Batch batch,
                     const SendOptions& options);
-  void handle_report(const OutcomeReport& report);
+  void handle_report(const Link& link, const OutcomeReport& report);
 
   /// Returns null until the robot has answered.
   [[nodiscard]] Link* get_link() const { return link_; }
@@ -36,24 +35,27 @@ class CommandRoute {
   }
 
  private:
-  /// The latest message on a link, until its outcome.
-  struct Message {
-    SendId last_send_id = 0;
-    TimePoint deadline = TimePoint::min();
+  struct Substream {
+    [[nodiscard]] bool is_message(Batch batch, const SendOptions& options) const {
+      return is_long_batch(batch) && options.lifetime > min_lifetime;
+    }
+
+    const Link* link = nullptr;  ///< Of the latest batch.
+    Duration min_lifetime = kDefaultLifetime;
+    /// Of the latest message on `link`, until its outcome.
+    SendId message_send_id = 0;
+    TimePoint message_deadline = TimePoint::min();
   };
 
-  [[nodiscard]] bool is_message(Batch batch, const SendOptions& options) const {
-    return is_long_batch(batch) && options.lifetime > min_lifetime_;
-  }
+  /// Returns true if the message of `substream` may still be on its way through the old gateway.
+  [[nodiscard]] bool has_old_message(const Substream& substream) const;
   [[nodiscard]] bool is_old_link_busy() const;
 
   Link* link_ = nullptr;
   Link* previous_link_ = nullptr;
-  Message message_;
-  Message previous_message_;
-  std::set<SubstreamId> switched_substreams_;  ///< Those that have had a message on `link_`.
   TimePoint overlap_end_time_;
-  Duration min_lifetime_ = kDefaultLifetime;
+  bool has_successor_ = false;  ///< A message on the new link follows one on the old link.
+  std::map<SubstreamId, Substream> substreams_;
 };
 
 }  // namespace mpdgram::takeover

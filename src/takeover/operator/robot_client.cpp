@@ -383,7 +383,7 @@ void RobotClient::handle_event(const Link& link, const Event& event) {
     }
   }
   if (report != nullptr) {
-    route_.handle_report(*report);
+    route_.handle_report(link, *report);
   } else if (std::holds_alternative<Connected>(event.detail)) {
     locator_.forget_answers(&link);
     send_requests(kObserverInterval);

@@ -29,7 +29,11 @@ class PolicerModel {
 
   /// The age determines when the next higher rate is tested. See `age_`.
   [[nodiscard]] double get_age() const { return age_; }
-  void set_age(double age) { age_ = age; }
+  void inherit_state(TimePoint now, double age, double tokens) {
+    age_ = age;
+    tokens_ = std::min(tokens, bucket_.depth);
+    full_time_ = tokens_ > bucket_.depth / 2 ? now : full_time_;
+  }
   [[nodiscard]] const Bucket& get_bucket() const { return bucket_; }
   /// Returns the allowed rate. It grows while it is in use, until losses measure the bucket again.
   [[nodiscard]] double get_rate() const { return rate_; }

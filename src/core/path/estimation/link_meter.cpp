@@ -60,7 +60,9 @@ bool LinkMeter::add_sample(const Sample& sample) {
     return is_in_train;
   }
   const bool has_queued = wait > 0s || is_in_train;
-  train_position_ = has_queued ? train_position_ + 1 : 0;
+  // A pause that the jitter covers starts no train, or a paced stream would seem too fast.
+  const bool continues_train = has_queued || sample.send_spacing - own_delay_ < jitter_range_ / 2;
+  train_position_ = continues_train ? train_position_ + 1 : 0;
   if (has_queued && sample.is_consecutive) {
     measure_rate(sample, std::max<Duration>(wait, 0s));
   }
