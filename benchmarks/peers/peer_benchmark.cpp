@@ -1,4 +1,4 @@
-// Runs the load tests of `mpdgram bench` on libsrt and librist.
+// Runs the load tests of `mpdgram bench` on SRTP and on QUIC datagrams.
 
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
@@ -9,12 +9,9 @@
 int main(int argc, char** argv) try {
   namespace bench = mpdgram::bench;
   const std::map<std::string, bench::TransportFactory> factories{
-      {"rist", bench::make_rist_transport},
-      {"srt", bench::make_srt_transport},
-      {"srt-untimed", bench::make_untimed_srt_transport}};
+      {"quic", bench::make_quic_transport}, {"srtp", bench::make_srtp_transport}};
   std::string peer_name;
-  bench::LoadConfig config{
-      .robot_count = 50, .warmup = std::chrono::seconds{1}, .duration = std::chrono::seconds{2}};
+  bench::LoadConfig config;
   bool searches_capacity = false;
 
   CLI::App app{"Measure a receiver of another transport under the load of `mpdgram bench`"};
