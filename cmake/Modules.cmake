@@ -48,8 +48,13 @@ function(mpdgram_add_test name)
   target_link_libraries(${name}_test PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
   cmake_path(RELATIVE_PATH CMAKE_CURRENT_SOURCE_DIR BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/tests
              OUTPUT_VARIABLE label)
+  # CTest starts the highest cost first. The simulations take minutes under sanitizers or qemu.
+  set(cost 0)
+  if(label MATCHES "^(load|regression|simulator)$")
+    set(cost 1000)
+  endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${label} TIMEOUT 1800)
+                       PROPERTIES LABELS ${label} TIMEOUT 1800 COST ${cost})
 endfunction()
 
 # Defines the libFuzzer executable fuzzers/<name>_fuzzer. Without MPDGRAM_BUILD_FUZZERS the sources
