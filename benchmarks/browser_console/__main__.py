@@ -70,6 +70,7 @@ def main() -> None:
     parser.add_argument("--build-dir", type=Path, default=REPOSITORY_ROOT / "build")
     parser.add_argument("--duration-s", type=float, default=20)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--route", action="append", choices=["native", "page"])
     parser.add_argument("--logs", action="store_true", help="print the logs after each run")
     arguments = parser.parse_args()
@@ -78,7 +79,8 @@ def main() -> None:
     os.environ["GST_PLUGIN_PATH"] = str(build_directory / "gstreamer-1.0")
     sys.path.insert(0, str(REPOSITORY_ROOT / "bindings/python/src"))
     print(f"| {' | '.join(COLUMNS)} |\n{'| --- ' * len(COLUMNS)}|")
-    for name, seed, route in itertools.product(arguments.cases, range(1, arguments.runs + 1),
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
+    for name, seed, route in itertools.product(arguments.cases, seeds,
                                                arguments.route or ["native", "page"]):
         if route == "native" and CASES[name].robot_count > 1:
             continue
