@@ -15,7 +15,7 @@ async function postJson(path, body) {
 
 /** @param {number} seconds */
 function sleep(seconds) {
-return new Promise((resolve) => setTimeout(resolve, 1000 * seconds));
+  return new Promise((resolve) => setTimeout(resolve, 1000 * seconds));
 }
 
 function readWallTime() {
@@ -70,7 +70,7 @@ const timer = setInterval(() => {
 }, COMMAND_INTERVAL_MS);
 let endTime;
 while (!(endTime = await postJson("/ready", plan.robot))) {
-await sleep(1);
+  await sleep(1);
 }
 await sleep(endTime - readWallTime());
 clearInterval(timer);
