@@ -87,6 +87,19 @@ TEST_F(PathModelTest, MeasuresShaperThatBecomesEmptyRepeatedly) {
   EXPECT_GT(model.get_source_rate(now), 2 * rate);
 }
 
+TEST_F(PathModelTest, TrafficAboveRateOfShaperEndsItsLimit) {
+  rate = 100e3;
+  burst_size = 16e3;
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    send_trains(20, 4, 30ms);
+    send_trains(100, 2, 30ms);
+  }
+  ASSERT_LT(model.get_link_rate(now), 110e3);
+  rate = 4e6;
+  send_trains(200, 10, 30ms);
+  EXPECT_GT(model.get_link_rate(now), 300e3);
+}
+
 TEST_F(PathModelTest, PublishedRateStaysBelowShaperWithDeepBucket) {
   constexpr double kPublishedShare = 0.8;  // As in RatePublisher.
   constexpr double kEncoderShare = 0.9;

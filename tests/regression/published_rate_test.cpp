@@ -51,6 +51,14 @@ TEST(PublishedRateTest, TakeoverHasFullRateWithinASecond) {
   EXPECT_GT(report.get_number("/takeovers/uplink/on_time_ratio"), kPromisedRatio);
 }
 
+TEST(PublishedRateTest, StallsOfOperatorLinkCostLittleMoreThanTheirDuration) {
+  const Report report = simulate_parts({R"(duration_s = 23
+    warmup_s = 3
+    operator = [{name = "driver", delay_ms = 10, rate_mbps = 200, handovers_per_minute = 15, handover_ms = 400}])",
+                                        kWidePaths, make_cameras("operator")});
+  EXPECT_GT(get_megabits_per_second(report, 20, "/takeovers/uplink"), 0.8 * 12);
+}
+
 TEST(PublishedRateTest, CamerasFollowNarrowOperatorLinkFromTheStart) {
   for (const char* link : {"rate_mbps = 4", "rate_mbps = 4, jitter_ms = 10"}) {
     const Report report = simulate_parts(

@@ -43,6 +43,20 @@ TEST_F(RatePublisherTest, RateReturnsAtOnceAfterQueueOnOnePath) {
   EXPECT_GT(measure_megabits_per_second(2500ms), 7);
 }
 
+TEST(RatePublisherBoundTest, QueueOfFirstBurstStartsNoPlateau) {
+  TransferPair pair;
+  pair.offer_load(pair.robot, 2s, {.interval = 20ms, .payload_size = 200});
+  for (const Duration extra_delay : {40ms, -40ms}) {
+    for (Link& link : pair.robot.links) {
+      link.rate_mbps = 30;
+      link.delay += extra_delay;
+    }
+    pair.offer_load(pair.robot, 200ms, {.interval = 10ms, .batch_size = 5});
+  }
+  pair.offer_load(pair.robot, 2s, {.interval = 10ms, .batch_size = 5});
+  EXPECT_GT(pair.get_statistics(pair.robot).send_rate.bits_per_second, 7'000'000U);
+}
+
 TEST(RatePublisherBoundTest, ThroughputBoundsRateOfLinkThatReleasesPacketsTogether) {
   TransferPair pair{{.path_delays = {15ms}}};
   pair.robot.links[0].release_interval = 10ms;

@@ -24,12 +24,13 @@ constexpr double kRelayThroughputFactor = 4;
 constexpr Duration kSaturationDelay = 15ms;
 constexpr double kSaturationSpikeRatio = 0.03;
 /// The throughput falls with the published rate, so only the start of a saturation measures it.
+/// It needs as long to settle after traffic has started, which often is with a burst of keyframes.
 constexpr Duration kSaturationInterval = 1s;
 /// After a saturation, the rate stays near the capacity for about this long, and then rises
 /// cubically.
 constexpr Duration kPlateauDuration = 6s;
 /// The throughput is a mean over the rise before the saturation, and so is below the capacity.
-constexpr double kPlateauFactor = 1.2;
+constexpr double kPlateauFactor = 1.1;
 
 bool has_queue(const estimation::PathModel& model) {
   return model.get_spike_ratio() > kSaturationSpikeRatio &&
@@ -39,7 +40,9 @@ bool has_queue(const estimation::PathModel& model) {
 }  // namespace
 
 void RatePublisher::handle_acknowledgement(TimePoint now, const path::Path& path) {
-  if (!has_queue(path.sender.get_model()) || now < saturation_time_ + kSaturationInterval) {
+  idle_time_ = context_.send_rate.get_rate() < kUnprovenRate ? now : idle_time_;
+  if (!has_queue(path.sender.get_model()) ||
+      now < std::max(saturation_time_, idle_time_) + kSaturationInterval) {
     return;
   }
   // A queue on the only path is more often a handover, and its link's rate bounds it anyway.
@@ -77,7 +80,10 @@ SendRate RatePublisher::compute_rate(TimePoint now) const {
   double rate = 0;
   for (const path::PathEstimate& estimate : estimates) {
     const path::PathSender& path = path::find_path(paths_, estimate.slot)->sender;
-    const double link_rate = std::min(path.get_model().get_link_rate(now), proven_rate);
+    // A stall of an operator's fast link must not lower the rate that was proven on it.
+    const double link_rate =
+        std::min(path.get_model().get_link_rate(now),
+                 context_.config.is_relay_leg ? congestion::kUnlimited : proven_rate);
     rate += std::min(link_rate / (1 + kSpikePenalty * path.get_model().get_spike_ratio()),
                      path.get_rate_limit(now));
   }

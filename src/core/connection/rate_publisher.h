@@ -22,6 +22,7 @@ class RatePublisher {
   /// The throughput in bytes per second when all paths last had a queue at once, and that time.
   double saturation_rate_ = 0;
   TimePoint saturation_time_ = kDistantPast;
+  TimePoint idle_time_ = kDistantPast;  ///< When the connection last sent very little.
 };
 
 }  // namespace mpdgram::connection

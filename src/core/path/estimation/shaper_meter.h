@@ -28,6 +28,7 @@ class ShaperMeter {
     max_packet_size_ = std::max(max_packet_size_, sample.size);
     level_ = std::max(level_ - rate_ * spacing, 0.0) + sample.size;
     burst_size_ = std::max(burst_size_, level_ - rate_ * to_seconds(noise));
+    is_likely_ &= level_ < depth_ + rate_;  // A second's tokens beyond its depth disprove it.
     if (!is_burst(burst_size_)) {
       seconds_before_burst_ = seconds_;
     }
