@@ -15,7 +15,8 @@ class TwoPathTest : public testing::Test {
       const auto slot = static_cast<PathSlot>(paths.size());
       paths.push_back(
           std::make_unique<path::Path>(slot, history, path::PathProperties{}, context, rtt));
-      estimates.push_back({.slot = slot, .smoothed_rtt = rtt, .predicted_delay = rtt});
+      estimates.push_back(
+          {.owner = paths.back().get(), .slot = slot, .smoothed_rtt = rtt, .predicted_delay = rtt});
     }
   }
 

@@ -31,6 +31,8 @@ constexpr Duration kSaturationInterval = 1s;
 constexpr Duration kPlateauDuration = 6s;
 /// The throughput is a mean over the rise before the saturation, and so is below the capacity.
 constexpr double kPlateauFactor = 1.1;
+/// The spikes of a saturation lower the rate only to this share of it, which empties the queue.
+constexpr double kMinSaturationShare = 0.7;
 
 bool has_queue(const estimation::PathModel& model) {
   return model.get_spike_ratio() > kSaturationSpikeRatio &&
@@ -52,7 +54,7 @@ void RatePublisher::handle_acknowledgement(TimePoint now, const path::Path& path
   }
   double throughput = 0;
   for (const path::PathEstimate& estimate : estimates) {
-    const estimation::PathModel& model = path::find_path(paths_, estimate.slot)->sender.get_model();
+    const estimation::PathModel& model = estimate.owner->sender.get_model();
     if (!has_queue(model)) {
       return;
     }
@@ -74,18 +76,23 @@ SendRate RatePublisher::compute_rate(TimePoint now) const {
       context_.config.is_relay_leg ? kRelayThroughputFactor : kThroughputFactor;
   double proven_rate = 0;
   for (const path::PathEstimate& estimate : estimates) {
-    const estimation::PathModel& model = path::find_path(paths_, estimate.slot)->sender.get_model();
+    const estimation::PathModel& model = estimate.owner->sender.get_model();
     proven_rate += kUnprovenRate + throughput_factor * model.get_throughput(now);
   }
   double rate = 0;
+  double max_path_rate = 0;
   for (const path::PathEstimate& estimate : estimates) {
-    const path::PathSender& path = path::find_path(paths_, estimate.slot)->sender;
+    const path::PathSender& path = estimate.owner->sender;
     // A stall of an operator's fast link must not lower the rate that was proven on it.
     const double link_rate =
         std::min(path.get_model().get_link_rate(now),
                  context_.config.is_relay_leg ? congestion::kUnlimited : proven_rate);
+    max_path_rate = std::max(max_path_rate, std::min(link_rate, path.get_rate_limit(now)));
     rate += std::min(link_rate / (1 + kSpikePenalty * path.get_model().get_spike_ratio()),
                      path.get_rate_limit(now));
+  }
+  if (now < saturation_time_ + kSaturationInterval) {
+    rate = std::max(rate, kMinSaturationShare * std::min(saturation_rate_, max_path_rate));
   }
   rate = std::min(rate, proven_rate);
   if (saturation_rate_ > 0) {

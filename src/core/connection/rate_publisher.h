@@ -7,9 +7,8 @@ namespace mpdgram::connection {
 /// Derives the rate that an application's sources may use. See journal/video-rate-control.md.
 class RatePublisher {
  public:
-  RatePublisher(const path::ConnectionContext& context, const path::Paths& paths,
-                const send::Sender& sender)
-      : context_(context), paths_(paths), sender_(sender) {}
+  RatePublisher(const path::ConnectionContext& context, const send::Sender& sender)
+      : context_(context), sender_(sender) {}
 
   /// Takes each acknowledgement of `path`, after the path's model has.
   void handle_acknowledgement(TimePoint now, const path::Path& path);
@@ -17,7 +16,6 @@ class RatePublisher {
 
  private:
   const path::ConnectionContext& context_;
-  const path::Paths& paths_;
   const send::Sender& sender_;
   /// The throughput in bytes per second when all paths last had a queue at once, and that time.
   double saturation_rate_ = 0;

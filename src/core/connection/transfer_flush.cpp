@@ -7,7 +7,7 @@ namespace {
 
 /// Returns the age bound that a small packet gains on `path`, while `send_rate` bytes per second
 /// are sent.
-Duration predict_age(TimePoint now, const path::Path& path, const path::PathEstimate& estimate,
+Duration predict_age(TimePoint now, path::Path& path, const path::PathEstimate& estimate,
                      double send_rate) {
   const estimation::PathModel& model = path.sender.get_model();
   if (model.is_measured(now) || !model.has_sample()) {

@@ -10,8 +10,11 @@
 
 namespace mpdgram::path {
 
+struct Path;
+
 /// What a path offers to a datagram.
 struct PathEstimate {
+  Path* owner = nullptr;
   PathSlot slot = 0;
   std::uint8_t priority = kDefaultPathPriority;
   bool is_size_validated = true;
@@ -33,11 +36,8 @@ struct PathEstimate {
   /// that is slow and was not measured.
   Duration backlog{};
   Duration max_backlog{};
-  /// By how much `backlog` is too short if jitter has made the link seem faster than it is.
-  Duration backlog_error{};
   /// For how long packets must wait whatever their queue budget, if positive.
   Duration drain_time{};
-  Duration long_drain_time{};  ///< See PathModel::get_long_drain_time.
   /// For how long the packet occupies the link.
   Duration link_time{};
   /// The mean deviation of delays from their predictions.

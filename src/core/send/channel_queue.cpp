@@ -47,17 +47,8 @@ void ChannelQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch pay
   wait_ends.push_back(wait_end);
 }
 
-void ChannelQueue::advance_offset(std::size_t size) {
-  const std::size_t remaining_size = get_remaining_payload().size();
-  QueuedBatch& batch = get_oldest_batch();
-  batch.remaining_bytes -=
-      count_packet_bytes(remaining_size) - count_packet_bytes(remaining_size - size);
-  batch.offset += size;
-}
-
 PayloadPool::Handle ChannelQueue::pop_payload() {
   QueuedBatch& batch = get_oldest_batch();
-  batch.remaining_bytes -= count_packet_bytes(get_remaining_payload().size());
   PayloadPool::Handle payload = payloads_.pop_front();
   ++batch.next_send_id;
   batch.next_token = advance_token(batch.next_token, 1);

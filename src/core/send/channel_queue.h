@@ -68,9 +68,7 @@ struct QueuedBatch {
 class ChannelQueue {
  public:
   void push_batch(TimePoint now, const QueuedBatch& batch, Batch payloads, PayloadPool& pool);
-  /// Notes the transmission of `size` bytes of the remaining payload, which are not all of them.
-  void advance_offset(std::size_t size);
-  /// Removes the next datagram, and with its last datagram the batch.
+  /// For SendQueue::pop_payload, which counts the bytes.
   PayloadPool::Handle pop_payload();
 
   [[nodiscard]] bool empty() const { return batches_.empty(); }

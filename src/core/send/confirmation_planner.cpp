@@ -56,7 +56,7 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const PathEstimates& estimat
                      (1 + std::pow(divide_durations(next.mean_excess_delay, kExcessScale), 2)) *
                          std::exp(std::clamp(excess_loss / kLossRatioStep, 0.0, 3.0)));
 
-  const path::Path& path = *path::find_path(paths_, next.slot);
+  const path::Path& path = *next.owner;
   const Duration rtt = path.get_liveness().predict_rtt();
   // A path that takes all traffic continues its own schedule after a detour over a slower one.
   if (estimates.size() == 1) {
@@ -68,45 +68,30 @@ void ConfirmationPlanner::plan_probe(TimePoint now, const PathEstimates& estimat
   latest_time_ = latest_times_[path.slot] =
       time > regular_time + timing.interval ? regular_time : time;
   add_confirmation(now, path, latest_time_, true);
+  const auto [fastest, slowest] =
+      std::ranges::minmax_element(estimates, {}, &path::PathEstimate::smoothed_rtt);
   if (timing.uses_markers) {
-    const auto fastest = std::ranges::min_element(estimates, {}, &path::PathEstimate::smoothed_rtt);
-    plan_marker(path, *path::find_path(paths_, fastest->slot));
+    plan_marker(path, *fastest->owner);
   }
-  if (timing.probes_fallbacks) {
-    plan_fallback_probes(now, estimates);
-  }
-  if (timing.probes_alternatives) {
-    plan_alternative_probes(now, estimates);
-  }
-  const Duration max_rtt =
-      std::ranges::max(estimates, {}, &path::PathEstimate::smoothed_rtt).smoothed_rtt;
-  plan_time_ = latest_time_ + timing.interval / 2 - std::min(max_rtt, kDefaultLifetime);
-}
-
-ConfirmationPlanner::Confirmation ConfirmationPlanner::request_confirmation(
-    TimePoint now, const path::Path& path) {
-  add_confirmation(now, path, now + path.get_liveness().predict_rtt(), true);
-  return pending_.back();
-}
-
-void ConfirmationPlanner::plan_alternative_probes(TimePoint now, const PathEstimates& estimates) {
-  for (const auto& path : paths_) {
-    const path::PathLiveness& liveness = path->get_liveness();
-    const Duration lead = liveness.predict_rtt() + liveness.get_rtt_margin() / 2;
-    if (const auto frame_time = frames_.predict_frame(now + lead);
-        frame_time && liveness.is_responsive(now) && !path->is_disabled() &&
-        std::ranges::count(estimates, path->slot, &path::PathEstimate::slot) == 0) {
-      request_probe(*frame_time - lead, path->slot);
+  for (const auto& other : paths_) {
+    if (std::ranges::count(estimates, other->slot, &path::PathEstimate::slot) == 0 &&
+        other->is_responsive(now)) {
+      plan_unused_path_probe(now, *other, timing);
     }
   }
+  plan_time_ =
+      latest_time_ + timing.interval / 2 - std::min(slowest->smoothed_rtt, kDefaultLifetime);
 }
 
-void ConfirmationPlanner::plan_fallback_probes(TimePoint now, const PathEstimates& estimates) {
-  for (const auto& path : paths_) {
-    if (path->get_liveness().is_responsive(now) && !path->is_disabled() &&
-        !path->properties.is_metered &&
-        std::ranges::count(estimates, path->slot, &path::PathEstimate::slot) == 0) {
-      request_probe(now, path->slot);
+void ConfirmationPlanner::plan_unused_path_probe(TimePoint now, const path::Path& path,
+                                                 const Timing& timing) {
+  if (timing.probes_fallbacks && !path.properties.is_metered) {
+    request_probe(now, path.slot);
+  } else if (timing.probes_alternatives) {
+    const Duration lead =
+        path.get_liveness().predict_rtt() + path.get_liveness().get_rtt_margin() / 2;
+    if (const auto frame_time = frames_.predict_frame(now + lead)) {
+      request_probe(*frame_time - lead, path.slot);
     }
   }
 }
@@ -193,18 +178,20 @@ TimePoint ConfirmationPlanner::select_time(TimePoint earliest, const path::Path&
   return regular_time >= earliest && time >= earliest ? time : *frame_time + offset;
 }
 
-void ConfirmationPlanner::add_confirmation(TimePoint now, const path::Path& path, TimePoint time,
-                                           bool needs_probe) {
+ConfirmationPlanner::Confirmation ConfirmationPlanner::add_confirmation(TimePoint now,
+                                                                        const path::Path& path,
+                                                                        TimePoint time,
+                                                                        bool needs_probe) {
   std::erase_if(pending_,
                 [now](const Confirmation& old) { return old.timeout + kDefaultLifetime < now; });
   const TimePoint probe_time = time - path.get_liveness().predict_rtt();
   const TimePoint request_time = needs_probe ? probe_time : now;
-  pending_.push_back(
-      {path.slot, request_time, time,
-       path.get_liveness().predict_timeout(request_time, probe_time - request_time)});
   if (needs_probe) {
     probes_.push_back({.slot = path.slot, .send_time = probe_time});
   }
+  return pending_.emplace_back(
+      Confirmation{path.slot, request_time, time,
+                   path.get_liveness().predict_timeout(request_time, probe_time - request_time)});
 }
 
 std::optional<ConfirmationPlanner::Confirmation> ConfirmationPlanner::find_confirmation(

@@ -47,8 +47,9 @@ class ConfirmationPlanner {
 
   /// Plans a probe on the one of `estimates` whose turn it is.
   void plan_probe(TimePoint now, const PathEstimates& estimates, const Timing& timing);
-  /// Probes `path` at once, for a batch that was not predicted.
-  [[nodiscard]] Confirmation request_confirmation(TimePoint now, const path::Path& path);
+  /// Expects a confirmation at `time`, for a probe or else for the Data packet that is sent `now`.
+  Confirmation add_confirmation(TimePoint now, const path::Path& path, TimePoint time,
+                                bool needs_probe);
   /// Adds a probe that no batch waits for, unless `slot` has a planned one.
   void request_probe(TimePoint time, PathSlot slot);
   /// Returns the path of a planned probe that is due, or null.
@@ -80,11 +81,7 @@ class ConfirmationPlanner {
 
   [[nodiscard]] TimePoint select_time(TimePoint earliest, const path::Path& path,
                                       const Timing& timing) const;
-  /// Expects a confirmation at `time`, for a probe or else for the Data packet that is sent `now`.
-  void add_confirmation(TimePoint now, const path::Path& path, TimePoint time, bool needs_probe);
-  void plan_alternative_probes(TimePoint now, const PathEstimates& estimates);
-  /// Probes the unused, unmetered paths, unless they already have a planned probe.
-  void plan_fallback_probes(TimePoint now, const PathEstimates& estimates);
+  void plan_unused_path_probe(TimePoint now, const path::Path& path, const Timing& timing);
   void plan_marker(const path::Path& path, const path::Path& fastest);
 
   const path::Paths& paths_;

@@ -14,10 +14,6 @@ constexpr Duration kAnswerSpacing = 2ms;
 /// A batch that has waited still arrives this early, apart from jitter.
 constexpr Duration kSlackAfterMeteredHold = 35ms;
 
-bool is_in_service(TimePoint now, const path::Path& path) {
-  return !path.is_disabled() && !path.get_liveness().has_failed(now);
-}
-
 }  // namespace
 
 void MeteredPathGuard::update_state(TimePoint now) {
@@ -27,12 +23,12 @@ void MeteredPathGuard::update_state(TimePoint now) {
   if (std::ranges::any_of(paths_, [](const auto& path) { return path->properties.is_metered; })) {
     max_priority_ = 0;
     for (const auto& path : paths_) {
-      if (is_in_service(now, *path)) {
+      if (path->is_in_service(now)) {
         max_priority_ = std::max(max_priority_, path->properties.priority);
       }
     }
     for (const auto& path : paths_) {
-      if (!is_in_service(now, *path)) {
+      if (!path->is_in_service(now)) {
         continue;
       }
       if (is_backup(*path)) {
@@ -69,7 +65,7 @@ TimePoint MeteredPathGuard::compute_failure_time(TimePoint now) const {
   }
   TimePoint failure_time = now;
   for (const auto& path : paths_) {
-    if (is_in_service(now, *path) && !is_backup(*path) && path->arrivals.has_arrivals()) {
+    if (path->is_in_service(now) && !is_backup(*path) && path->arrivals.has_arrivals()) {
       const TimePoint arrival_time =
           estimation::to_local_time(send_time, path->arrivals.get_delay().get_upper_quantile());
       if (arrival_time <= now - path->get_liveness().get_overdue_time(now)) {
@@ -86,11 +82,10 @@ void MeteredPathGuard::apply_state(TimePoint now, PathEstimates& estimates) cons
     return;
   }
   remove_unless_all(estimates, [&](const path::PathEstimate& estimate) {
-    const path::Path& path = *path::find_path(paths_, estimate.slot);
-    return is_backup(path) && !path.get_liveness().is_responsive(now);
+    return is_backup(*estimate.owner) && !estimate.owner->is_responsive(now);
   });
   for (path::PathEstimate& estimate : estimates) {
-    if (!is_backup(*path::find_path(paths_, estimate.slot))) {
+    if (!is_backup(*estimate.owner)) {
       estimate.overdue_time = std::max(estimate.overdue_time, Duration{1});
     }
   }
@@ -100,7 +95,7 @@ TimePoint MeteredPathGuard::compute_hold_end(TimePoint now, ChannelQueue& channe
                                              const SendQueue& queue,
                                              const PathEstimates& estimates) const {
   const QueuedBatch& batch = channel.get_oldest_batch();
-  if (!is_stall_possible(now) || context_.config.policy.profile == Profile::low_latency) {
+  if (now >= failure_time_ || context_.config.policy.profile == Profile::low_latency) {
     return now;
   }
   // A batch with a shorter lifetime may be queued behind this one.
@@ -109,13 +104,14 @@ TimePoint MeteredPathGuard::compute_hold_end(TimePoint now, ChannelQueue& channe
       batch.deadline, now < shortest.expiry ? notice_time_ + shortest.remaining_time : kNever);
   TimePoint hold_end = kDistantPast;
   for (const path::PathEstimate& estimate : estimates) {
-    if (is_backup(*path::find_path(paths_, estimate.slot))) {
-      const auto bytes = static_cast<double>(queue.get_bytes(Priority::low));
+    if (is_backup(*estimate.owner)) {
+      const std::size_t bytes = queue.get_bytes(Priority::low);
       Duration transmission_time = compute_transmission_time({estimate}, bytes);
       // An unused link is not measured, and may be just fast enough for the traffic.
       if (const double send_rate = context_.send_rate.get_rate();
           !estimate.is_measured && send_rate > 0) {
-        transmission_time = std::max(transmission_time, from_seconds(bytes / send_rate));
+        transmission_time =
+            std::max(transmission_time, from_seconds(static_cast<double>(bytes) / send_rate));
       }
       const TimePoint send_time = deadline - estimate.predicted_delay - 4 * estimate.jitter -
                                   transmission_time - context_.endpoint.relay_delay -

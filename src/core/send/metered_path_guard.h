@@ -32,7 +32,6 @@ class MeteredPathGuard {
                                            const PathEstimates& estimates) const;
 
  private:
-  [[nodiscard]] bool is_stall_possible(TimePoint now) const { return now < failure_time_; }
   [[nodiscard]] bool is_backup(const path::Path& path) const {
     return path.properties.is_metered && path.properties.priority < max_priority_;
   }
@@ -48,7 +47,7 @@ class MeteredPathGuard {
   /// When this end noticed that all paths but the backups are overdue, or kNever.
   TimePoint notice_time_ = kNever;
   TimePoint arrival_time_ = kDistantPast;  ///< Of the latest packet on those paths.
-  TimePoint failure_time_ = kDistantPast;
+  TimePoint failure_time_ = kDistantPast;  ///< Until then, a stall is possible.
 };
 
 }  // namespace mpdgram::send

@@ -19,12 +19,14 @@ struct SendRequirements {
   Duration remaining_lifetime = kDefaultLifetime;
   path::Split split = path::Split::all;
   Duration lifetime = kDefaultLifetime;
+  /// The delay of lease messages stands for that of the commands, which have not started yet.
+  bool is_takeover_control = false;
+  std::size_t bytes = 0;  ///< Of its batch, and of the queued packets that precede it.
+  std::size_t bytes_ahead = 0;
   bool is_sparse = false;        ///< See SparseChannelDetector.
   bool precedes_sparse = false;  ///< A sparse datagram may follow on the link.
   bool needs_standby = false;    ///< The other paths lack the capacity for the traffic.
   bool needs_reserve = true;     ///< Admission requires an arrival well before the deadline.
-  /// The delay of lease messages stands for that of the commands, which have not started yet.
-  bool is_takeover_control = false;
 };
 
 using PathEstimates = boost::container::static_vector<path::PathEstimate, kMaxSubflows>;

@@ -5,7 +5,6 @@
 namespace mpdgram::send {
 namespace {
 
-constexpr Duration kShortestLifetimeMemory = std::chrono::seconds{1};
 /// A small batch still fits a busy link, because it goes first once its deadline is the earliest.
 constexpr std::size_t kMaxPassingFactor = 4;
 /// Bounds the memory of small datagrams with long lifetimes. Batches that pass most of the queue
@@ -50,24 +49,18 @@ void SendQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch payloa
   level.bytes += batch.remaining_bytes;
   level.bytes_by_time[round_sort_time(channel->get_newest_batch().effective_sort_time)] +=
       batch.remaining_bytes;
-  const Duration remaining_time = batch.deadline - now;
   level.rates[get_lifetime_class(batch.lifetime)].add_amount(
       now, static_cast<double>(batch.remaining_bytes));
   if (batch.lifetime <= kMaxShortLifetime) {
-    expect_lifetime(now, remaining_time, endpoint.relay_delay);
+    expect_lifetime(now, batch.deadline - now, endpoint.relay_delay);
     short_batch_bytes_ = std::max(short_batch_bytes_ * 63 / 64, batch.remaining_bytes);
   }
 }
 
 void SendQueue::expect_lifetime(TimePoint now, Duration remaining_time, Duration relay_delay) {
-  if (remaining_time <= Duration{} || remaining_time > kMaxShortLifetime) {
-    return;
+  if (remaining_time > 0s && remaining_time <= kMaxShortLifetime) {
+    shortest_lifetime_.add_batch(now, remaining_time, relay_delay);
   }
-  ShortestLifetime& shortest = shortest_lifetime_;
-  if (remaining_time <= shortest.remaining_time || now - shortest.time >= kShortestLifetimeMemory) {
-    shortest = {remaining_time, relay_delay, now};
-  }
-  shortest.expiry = now + kShortestLifetimeMemory;
 }
 
 void SendQueue::index_channel(Entry& channel) {
@@ -121,7 +114,8 @@ ChannelQueue* SendQueue::find_channel(const SendOptions& options) const {
   return entry == channels_.end() ? nullptr : entry->second.get();
 }
 
-void SendQueue::subtract_bytes(const QueuedBatch& batch, std::size_t byte_count) {
+void SendQueue::subtract_bytes(QueuedBatch& batch, std::size_t byte_count) {
+  batch.remaining_bytes -= byte_count;
   Level& level = get_level(batch.priority);
   level.bytes -= byte_count;
   const auto entry = level.bytes_by_time.find(round_sort_time(batch.effective_sort_time));
@@ -132,15 +126,15 @@ void SendQueue::subtract_bytes(const QueuedBatch& batch, std::size_t byte_count)
 }
 
 void SendQueue::advance_offset(ChannelQueue& channel, std::size_t size) {
-  const QueuedBatch& batch = channel.get_oldest_batch();
-  const std::size_t previous_bytes = batch.remaining_bytes;
-  channel.advance_offset(size);
-  subtract_bytes(batch, previous_bytes - batch.remaining_bytes);
+  const std::size_t remaining_size = channel.get_remaining_payload().size();
+  subtract_bytes(channel.get_oldest_batch(),
+                 count_packet_bytes(remaining_size) - count_packet_bytes(remaining_size - size));
+  channel.get_oldest_batch().offset += size;
 }
 
 PayloadPool::Handle SendQueue::pop_payload(ChannelQueue& channel) {
   auto& entry = static_cast<Entry&>(channel);
-  const QueuedBatch& batch = channel.get_oldest_batch();
+  QueuedBatch& batch = channel.get_oldest_batch();
   --datagram_count_;
   subtract_bytes(batch, count_packet_bytes(channel.get_remaining_payload().size()));
   // A batch that is dropped may pass the started one.

@@ -18,8 +18,15 @@ namespace mpdgram::send {
 
 inline constexpr Duration kMaxShortLifetime = 2 * kDefaultLifetime;
 
-/// The least time that a recent batch with a short lifetime had left when it was admitted.
+/// The least time that any of the batches of the last second had left.
 struct ShortestLifetime {
+  void add_batch(TimePoint now, Duration batch_time, Duration batch_relay_delay = 0s) {
+    if (batch_time <= remaining_time || now - time >= 1s) {
+      *this = {batch_time, batch_relay_delay, now};
+    }
+    expiry = now + 1s;
+  }
+
   Duration remaining_time{};
   Duration relay_delay{};  ///< The part of it that a second leg needs.
   TimePoint time = kDistantPast;
@@ -53,8 +60,9 @@ class SendQueue {
   [[nodiscard]] ChannelQueue* find_started_channel(Priority priority) {
     return get_level(priority).started_channel;
   }
-  /// See the functions of ChannelQueue, which only these may call for a channel of this queue.
+  /// Notes the transmission of `size` bytes of the remaining payload, which are not all of them.
   void advance_offset(ChannelQueue& channel, std::size_t size);
+  /// Removes the next datagram of `channel`, and with its last datagram the batch.
   PayloadPool::Handle pop_payload(ChannelQueue& channel);
 
   [[nodiscard]] bool empty() const { return datagram_count_ == 0; }
@@ -80,9 +88,9 @@ class SendQueue {
   [[nodiscard]] double get_short_lifetime_rate(TimePoint now) const;
   /// Returns about the size of the largest recent batch among those.
   [[nodiscard]] std::size_t get_short_batch_bytes() const { return short_batch_bytes_; }
-  /// Describes the traffic that may have to follow a batch through a link's queue.
   /// Updates the ShortestLifetime as a batch with `remaining_time` would, if that is short.
   void expect_lifetime(TimePoint now, Duration remaining_time, Duration relay_delay);
+  /// Describes the traffic that may have to follow a batch through a link's queue.
   [[nodiscard]] const ShortestLifetime& get_shortest_lifetime() const { return shortest_lifetime_; }
 
   /// Prefetches the storage that the next batch takes if the queue is empty.
@@ -133,7 +141,7 @@ class SendQueue {
   [[nodiscard]] ChannelQueue* select_channel(Level& level) const;
   void index_channel(Entry& channel);
   void unindex_channel(Entry& channel);
-  void subtract_bytes(const QueuedBatch& batch, std::size_t byte_count);
+  void subtract_bytes(QueuedBatch& batch, std::size_t byte_count);
 
   ShortestLifetime shortest_lifetime_;
   std::size_t short_batch_bytes_ = 0;
