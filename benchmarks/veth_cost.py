@@ -50,6 +50,13 @@ def prepare_namespace(uplink_name: str) -> None:
     add_veth_pair("down", 2)
 
 
+def moderate_interrupts(uplink_name: str, timeout_us: int) -> None:
+    """Applies the settings of mpdgram-moderation@.service to the gateway's end."""
+    device = Path(f"/sys/class/net/{uplink_name}-rx")
+    (device / "gro_flush_timeout").write_text(str(timeout_us * 1000))
+    (device / "napi_defer_hard_irqs").write_text("2")
+
+
 def route_through_veth(bench: "subprocess.Popen[bytes]") -> None:
     while not (match := re.search(r":(\d+) .*bench-gateway", run_command("ss -Hulpn"))):
         if bench.poll() is not None:
@@ -72,13 +79,18 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="build/mpdgram", help="the mpdgram executable")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
+    parser.add_argument("--moderation-us", type=int, help="the gateway's gro_flush_timeout")
+    parser.add_argument("--profile", default="resilient", help="the robots' profile")
     arguments = parser.parse_args()
     if not arguments.in_namespace:
         os.execvp("unshare", ["unshare", "-nm", sys.executable, *sys.argv, "--in-namespace"])
     uplink_name = f"u{os.getpid()}"  # The names of NAPI threads are global.
     prepare_namespace(uplink_name)
+    if arguments.moderation_us:
+        moderate_interrupts(uplink_name, arguments.moderation_us)
     command = [arguments.binary, "bench", "load", f"--robots={ROBOT_COUNT}",
-               f"--warmup={WARMUP_SECONDS}", f"--duration={DURATION_SECONDS}"]
+               f"--warmup={WARMUP_SECONDS}", f"--duration={DURATION_SECONDS}",
+               f"--profile={arguments.profile}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as bench:
         route_through_veth(bench)
         while read_packet_count(uplink_name) < DATAGRAMS_PER_SECOND * WARMUP_SECONDS:
@@ -91,6 +103,8 @@ def main() -> None:
                       / (time.monotonic() - start_time))
         report = json.loads(bench.communicate()[0])
     print(json.dumps({"on_time_ratio": report["on_time_ratio"],
+                      "latency_p50_ms": report["latency_p50_ms"],
+                      "latency_p99_ms": report["latency_p99_ms"],
                       "worker_us_per_datagram": report["gateway_cpu_us_per_datagram"],
                       "napi_us_per_datagram": round(core_count / DATAGRAMS_PER_SECOND * 1e6, 2)}))
 

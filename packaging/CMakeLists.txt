@@ -13,6 +13,7 @@ mpdgram_install_service(gateway network-online.target ""
 
 install(TARGETS mpdgram_cli)
 install(TARGETS mpdgram_preload DESTINATION ${CMAKE_INSTALL_LIBDIR}/mpdgram)
+install(FILES mpdgram-moderation@.service DESTINATION lib/systemd/system)
 install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 05-mpdgram.conf)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME mpdgram.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME mpdgram.conf)
