@@ -44,7 +44,8 @@ class WorkerPlacementTest : public testing::Test {
         placement.set_worker_load(worker, worker_loads[worker]);
       }
       for (const std::size_t thread : list_active_threads()) {
-        handoff_count += placement.report_load(now, thread, kInterval, get_load(thread)) ? 1 : 0;
+        handoff_count +=
+            placement.report_load(now, thread, kInterval, get_load(thread)).empty() ? 0 : 1;
       }
     }
     return handoff_count;
@@ -67,6 +68,13 @@ TEST_F(WorkerPlacementTest, ThreeOverrunsOfEachThreadGiveEveryWorkerItsOwn) {
     }
     EXPECT_EQ(list_active_threads().size(), expected_count);
   }
+}
+
+TEST_F(WorkerPlacementTest, SurgeGivesEveryWorkerItsOwnThreadAtOnce) {
+  EXPECT_THAT(placement.spread_thread(now, 0), ElementsAre(1, 2, 3, 4, 5, 6, 7));
+  EXPECT_EQ(run_for(WorkerPlacement::kMinSplitDuration - kInterval), 0);
+  run_for(100ms);
+  EXPECT_EQ(list_active_threads().size(), 1);
 }
 
 TEST_F(WorkerPlacementTest, ThreadCountFollowsLoadAndThenStays) {
@@ -98,16 +106,16 @@ TEST_F(WorkerPlacementTest, BusyWorkerGetsThreadOfItsOwn) {
 }
 
 TEST_F(WorkerPlacementTest, SplitLastsItsMinimumDuration) {
-  ASSERT_TRUE(placement.split_thread(now, 0));
+  ASSERT_THAT(placement.split_thread(now, 0), ElementsAre(1));
   EXPECT_EQ(run_for(WorkerPlacement::kMinSplitDuration - kInterval), 0);
   EXPECT_EQ(run_for(kInterval), 1);
 }
 
 TEST_F(WorkerPlacementTest, StalledThreadGetsNoWorkers) {
-  ASSERT_EQ(placement.split_thread(now, 0), 1);
-  ASSERT_FALSE(placement.report_load(now, 1, kInterval, 0));
-  EXPECT_FALSE(placement.report_load(now + 1s, 0, kInterval, 0));
-  EXPECT_EQ(placement.report_load(now + 1s, 1, kInterval, 0), 0);
+  ASSERT_THAT(placement.split_thread(now, 0), ElementsAre(1));
+  ASSERT_THAT(placement.report_load(now, 1, kInterval, 0), testing::IsEmpty());
+  EXPECT_THAT(placement.report_load(now + 1s, 0, kInterval, 0), testing::IsEmpty());
+  EXPECT_THAT(placement.report_load(now + 1s, 1, kInterval, 0), ElementsAre(0));
 }
 
 TEST_F(WorkerPlacementTest, EachWorkerHasOneThreadAndLeavesOnlyThatOfTheCaller) {
@@ -118,10 +126,13 @@ TEST_F(WorkerPlacementTest, EachWorkerHasOneThreadAndLeavesOnlyThatOfTheCaller) 
     const std::size_t caller = threads[random() % threads.size()];
     placement.set_worker_load(random() % kWorkerCount, static_cast<double>(random() % 100) / 100);
     now += kInterval;
-    std::ignore =
-        random() % 20 == 0
-            ? placement.split_thread(now, caller)
-            : placement.report_load(now, caller, kInterval, static_cast<double>(random() % 9) / 20);
+    if (const auto choice = random() % 40; choice == 0) {
+      std::ignore = placement.spread_thread(now, caller);
+    } else if (choice < 3) {
+      std::ignore = placement.split_thread(now, caller);
+    } else {
+      std::ignore = placement.report_load(now, caller, kInterval, static_cast<double>(choice) / 80);
+    }
     std::vector<std::size_t> workers;
     for (std::size_t thread = 0; thread < kWorkerCount; ++thread) {
       std::ranges::copy(placement.get_workers(thread), std::back_inserter(workers));

@@ -70,6 +70,10 @@ class WorkerThreadTest : public testing::Test {
     }
   }
 
+  WorkerGroup::Overrun run_round() {
+    return group.run_round().value_or(WorkerGroup::Load{}).overrun;
+  }
+
   /// Returns false if the workers are not on `expected_count` threads within 60 s.
   bool wait_for_thread_count(std::size_t expected_count) {
     for (const TimePoint deadline = io::read_host_time() + 60s; io::read_host_time() < deadline;) {
@@ -94,22 +98,32 @@ class WorkerThreadTest : public testing::Test {
 TEST_F(WorkerThreadTest, LongPassEndsTheRoundBeforeTheNextWorker) {
   services[0]->pass_cost = 3ms;
   group.set_workers(pointers);
-  const auto load = group.run_round();
-  EXPECT_TRUE(load && load->has_overrun);
+  EXPECT_EQ(run_round(), WorkerGroup::Overrun::surge);
   EXPECT_EQ(services[1]->pass_count, 0);
 }
 
-TEST_F(WorkerThreadTest, LongPassOfTheLastWorkerIsAnOverrunToo) {
-  services.back()->pass_cost = 3ms;
+TEST_F(WorkerThreadTest, LongPassOfTheLastWorkerInLaterRoundIsSingleOverrun) {
   group.set_workers(pointers);
-  const auto load = group.run_round();
-  EXPECT_TRUE(load && load->has_overrun);
+  std::ignore = run_round();
+  services.back()->pass_cost = 3ms;
+  for (const auto& worker : workers) {
+    worker->get_link().has_work = true;
+  }
+  EXPECT_EQ(run_round(), WorkerGroup::Overrun::single);
+}
+
+TEST_F(WorkerThreadTest, HandshakeBurstEndsTheRoundBeforeTheNextWorker) {
+  group.set_workers(pointers);
+  workers[0]->get_link().has_handshake_burst = true;
+  EXPECT_EQ(run_round(), WorkerGroup::Overrun::surge);
+  EXPECT_EQ(services[1]->pass_count, 0);
 }
 
 TEST_F(WorkerThreadTest, SingleWorkerHasNoOverrun) {
   services[0]->pass_cost = 3ms;
+  workers[0]->get_link().has_handshake_burst = true;
   group.set_workers(std::span{pointers}.first(1));
-  EXPECT_FALSE(group.run_round().value_or(WorkerGroup::Load{}).has_overrun);
+  EXPECT_EQ(run_round(), WorkerGroup::Overrun::none);
 }
 
 TEST_F(WorkerThreadTest, EachWorkerIsChargedOnlyItsOwnCpuTimeOnEveryThread) {

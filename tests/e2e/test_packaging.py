@@ -5,11 +5,13 @@ import re
 import shlex
 import shutil
 import sys
+from pathlib import Path
 
 import pytest
 
 from commands import build_project, run_command
 from example_programs import check_video_survives_each_modem, start_examples
+from namespaces import Network
 
 pytestmark = [pytest.mark.packaging, pytest.mark.timeout(1800)]
 
@@ -36,6 +38,16 @@ def test_exec_finds_the_library_of_its_prefix(prefix):
 def test_gstreamer_plugin_finds_the_library_of_its_prefix(prefix):
     plugin = prefix / "lib/gstreamer-1.0/libgstmpdgram.so"
     assert f"=> {plugin.parent}/../libmpdgram.so" in run_command("ldd", plugin)
+
+
+def test_moderation_unit_sets_and_resets_its_device(prefix: Path, network: Network) -> None:
+    unit = (prefix / "lib/systemd/system/mpdgram-moderation@.service").read_text()
+    settings = dict(re.findall(r"(?m)^(\w+)=(.*)$", unit.replace("%i", "carrier0")))
+    show_values = "cat gro_flush_timeout napi_defer_hard_irqs"
+    output = network.gateway.run_script(
+        "mount -t sysfs sysfs /sys", f"cd {settings['WorkingDirectory']}",
+        settings["ExecStart"], show_values, settings["ExecStop"], show_values)
+    assert output.split() == ["100000", "2", "0", "0"]
 
 
 def test_pkg_config_builds_c_and_cpp_programs(prefix, fleet, tmp_path, monkeypatch):

@@ -72,6 +72,9 @@ class LoadMonitor {
   /// Returns false if packets may wait for a long tick, as far as the core knows. See TickPolicy.
   [[nodiscard]] bool needs_prompt_reads() const { return needs_prompt_reads_; }
   void set_prompt_reads(bool is_needed) { needs_prompt_reads_ = is_needed; }
+  /// Reports handshakes that need a thread without other endpoints.
+  void handle_handshake_burst() { has_handshake_burst_ = true; }
+  [[nodiscard]] bool take_handshake_burst() { return std::exchange(has_handshake_burst_, false); }
   /// Returns since when poll_sample has a result, or kNever.
   [[nodiscard]] TimePoint get_sample_time() const { return sample_ ? interval_.start : kNever; }
   [[nodiscard]] std::optional<LoadSample> poll_sample() { return std::exchange(sample_, {}); }
@@ -109,6 +112,7 @@ class LoadMonitor {
   bool is_throttling_ = false;
   bool has_backlog_ = false;
   bool needs_prompt_reads_ = true;
+  bool has_handshake_burst_ = false;
 };
 
 }  // namespace mpdgram::endpoint

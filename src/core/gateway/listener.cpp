@@ -181,6 +181,7 @@ std::optional<DropReason> Listener::handle_new_request(const Input& input) {
                                                       : std::optional{DropReason::rate_limited};
   }
   limiters.pacer.charge_handshake(input.now, limiters.cost);
+  load_.record_handshake(input.now);
   crypto::NoiseResponder noise{content->cipher, handshake::make_prologue(header.connection_id),
                                key->key_pair};
   const auto opened = handshake::open_request(noise, content->message);

@@ -19,6 +19,7 @@ void WorkerGroup::set_workers(std::span<Worker* const> workers) {
   }
   interval_start_ = io::read_host_time();
   busy_time_ = {};
+  round_count_ = 0;
   max_cpu_time_.reset();
 }
 
@@ -35,8 +36,8 @@ std::optional<WorkerGroup::Load> WorkerGroup::run_round() {
   const TimePoint start_time = io::read_host_time();
   const bool is_tick = start_time >= ticks_.get_next_tick();
   ++round_count_;
-  if (!run_workers(is_tick)) {
-    return Load{.has_overrun = true};
+  if (const Overrun overrun = run_workers(is_tick); overrun != Overrun::none) {
+    return Load{overrun};
   }
   if (is_tick) {
     flush_deferred_writes();
@@ -65,7 +66,8 @@ void WorkerGroup::wait_for_input() {
   }
 }
 
-bool WorkerGroup::run_workers(bool is_tick) {
+WorkerGroup::Overrun WorkerGroup::run_workers(bool is_tick) {
+  const Overrun overrun = round_count_ == 1 ? Overrun::surge : Overrun::single;
   const bool is_shared = members_.size() > 1;
   std::size_t served_count = 0;
   for (std::size_t index = 0; index < members_.size(); ++index) {
@@ -77,7 +79,7 @@ bool WorkerGroup::run_workers(bool is_tick) {
     }
     ++served_count;
     if (!continue_round(members_[index])) {
-      return false;
+      return overrun;
     }
     if (is_due) {
       worker.poll_endpoint(ticks_.get_mode());
@@ -85,9 +87,14 @@ bool WorkerGroup::run_workers(bool is_tick) {
     if (is_readable && (!is_shared || worker.wait_for_events(Duration::zero()))) {
       worker.handle_events();
     }
+    if (std::exchange(worker.get_link().has_handshake_burst, false) && is_shared) {
+      return Overrun::surge;
+    }
   }
   // The workers pay in turn for the deferred writes, and for the next tick's wake-up.
-  return (!is_tick && served_count < 2) || continue_round(members_[round_count_ % members_.size()]);
+  const bool is_on_time =
+      (!is_tick && served_count < 2) || continue_round(members_[round_count_ % members_.size()]);
+  return is_on_time ? Overrun::none : overrun;
 }
 
 bool WorkerGroup::needs_poll(const Member& member) const {

@@ -22,9 +22,17 @@ class WorkerGroup {
   static constexpr Duration kMaxPromptInterval = std::chrono::microseconds{800};
   static constexpr Duration kLoadInterval = std::chrono::milliseconds{20};
 
+  /// Whether the workers have delayed each other.
+  enum class Overrun : std::uint8_t {
+    none,
+    single,
+    /// The first round of these workers has overrun, or robots arrive in a burst. Halving the group
+    /// step by step would delay some workers several times.
+    surge,
+  };
+
   struct Load {
-    /// True if the workers have delayed each other. The other members are then empty.
-    bool has_overrun = false;
+    Overrun overrun = Overrun::none;  ///< Unless it is `none`, the other members are empty.
     Duration duration{};
     double busy_ratio = 0;  ///< The share of `duration` in which the thread did not wait for input.
     std::vector<double> worker_loads;  ///< In cores, in the order of the workers.
@@ -49,8 +57,7 @@ class WorkerGroup {
 
   [[nodiscard]] bool is_relaxed() const { return ticks_.get_mode() == endpoint::TickMode::relaxed; }
   void wait_for_input();
-  /// Returns false after an overrun.
-  bool run_workers(bool is_tick);
+  [[nodiscard]] Overrun run_workers(bool is_tick);
   [[nodiscard]] bool needs_poll(const Member& member) const;
   /// Continues the round with `member`. Returns false after an overrun.
   bool continue_round(Member& member);
@@ -69,7 +76,7 @@ class WorkerGroup {
   Member* current_member_ = nullptr;
   Duration switch_cpu_time_{};            ///< Of the thread, when `current_member_` was set.
   std::optional<Duration> max_cpu_time_;  ///< The value at which the thread overruns.
-  std::size_t round_count_ = 0;
+  std::size_t round_count_ = 0;           ///< Since set_workers.
   TimePoint interval_start_;
   Duration busy_time_{};  ///< Since `interval_start_`.
 };

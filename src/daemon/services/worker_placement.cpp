@@ -41,16 +41,32 @@ WorkerPlacement::WorkerPlacement(std::size_t worker_count)
   std::iota(workers.begin(), workers.end(), 0);
 }
 
-std::optional<std::size_t> WorkerPlacement::split_thread(TimePoint now, std::size_t thread) {
-  if (threads_[thread].workers.size() < 2) {
-    return std::nullopt;
+std::size_t WorkerPlacement::find_idle_thread() const {
+  return std::ranges::find_if(threads_, [](const Thread& other) { return other.workers.empty(); }) -
+         threads_.begin();
+}
+
+std::vector<std::size_t> WorkerPlacement::spread_thread(TimePoint now, std::size_t thread) {
+  std::vector<std::size_t> targets;
+  // `thread` is the first target, so that it does not count as idle.
+  for (bool is_first = true;
+       const std::size_t worker : std::exchange(threads_[thread].workers, {})) {
+    const std::size_t target =
+        std::exchange(is_first, false) ? thread : targets.emplace_back(find_idle_thread());
+    threads_[target] = {.workers = {worker}, .load = worker_loads_[worker], .split_time = now};
   }
-  const auto target =
-      std::ranges::find_if(threads_, [](const Thread& other) { return other.workers.empty(); });
+  return targets;
+}
+
+std::vector<std::size_t> WorkerPlacement::split_thread(TimePoint now, std::size_t thread) {
+  if (threads_[thread].workers.size() < 2) {
+    return {};
+  }
+  const std::size_t target = find_idle_thread();
   std::vector<std::size_t> workers = std::exchange(threads_[thread].workers, {});
   std::ranges::sort(workers, std::greater{},
                     [this](std::size_t worker) { return worker_loads_[worker]; });
-  const std::array halves{&threads_[thread], &*target};
+  const std::array halves{&threads_[thread], &threads_[target]};
   const Duration trial_delay = now < halves[0]->merge_time + kTrialDuration
                                    ? std::min(2 * halves[0]->trial_delay, kMaxTrialDelay)
                                    : kMinSplitDuration;
@@ -62,11 +78,11 @@ std::optional<std::size_t> WorkerPlacement::split_thread(TimePoint now, std::siz
     half.workers.insert(std::ranges::lower_bound(half.workers, worker), worker);
     half.load += kBaseWorkerLoad + worker_loads_[worker];
   }
-  return target - threads_.begin();
+  return {target};
 }
 
-std::optional<std::size_t> WorkerPlacement::report_load(TimePoint now, std::size_t thread,
-                                                        Duration duration, double load) {
+std::vector<std::size_t> WorkerPlacement::report_load(TimePoint now, std::size_t thread,
+                                                      Duration duration, double load) {
   Thread& source = threads_[thread];
   source.load += load::compute_gain(duration, kLoadTimeConstant) * (load - source.load);
   source.report_time = now;
@@ -74,7 +90,7 @@ std::optional<std::size_t> WorkerPlacement::report_load(TimePoint now, std::size
                                                            : merge_thread(now, thread);
 }
 
-std::optional<std::size_t> WorkerPlacement::merge_thread(TimePoint now, std::size_t thread) {
+std::vector<std::size_t> WorkerPlacement::merge_thread(TimePoint now, std::size_t thread) {
   Thread& source = threads_[thread];
   Thread* target = nullptr;
   for (Thread& other : threads_) {
@@ -85,7 +101,7 @@ std::optional<std::size_t> WorkerPlacement::merge_thread(TimePoint now, std::siz
     }
   }
   if (target == nullptr) {
-    return std::nullopt;
+    return {};
   }
   target->load =
       std::max({source.load, target->load, kExpectedLoadRatio * (source.load + target->load)});
@@ -93,7 +109,7 @@ std::optional<std::size_t> WorkerPlacement::merge_thread(TimePoint now, std::siz
   target->trial_delay = std::max(target->trial_delay, source.trial_delay);
   std::ranges::copy(std::exchange(source.workers, {}), std::back_inserter(target->workers));
   std::ranges::sort(target->workers);
-  return target - threads_.data();
+  return {static_cast<std::size_t>(target - threads_.data())};
 }
 
 }  // namespace mpdgram::daemon

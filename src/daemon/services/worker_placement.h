@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,13 +29,15 @@ class WorkerPlacement {
   /// Records the share of a core that `worker` has recently used.
   void set_worker_load(std::size_t worker, double load) { worker_loads_[worker] = load; }
 
-  // These return the thread that gets workers from `thread`, if there is one.
+  // These return the threads that get workers from `thread`.
 
+  /// Leaves `thread` one worker, and moves each of the others to a thread without workers.
+  [[nodiscard]] std::vector<std::size_t> spread_thread(TimePoint now, std::size_t thread);
   /// Moves about half of the load to a thread without workers, unless `thread` has only one.
-  [[nodiscard]] std::optional<std::size_t> split_thread(TimePoint now, std::size_t thread);
+  [[nodiscard]] std::vector<std::size_t> split_thread(TimePoint now, std::size_t thread);
   /// Records that `thread` did not wait for the share `load` of the latest `duration`.
-  [[nodiscard]] std::optional<std::size_t> report_load(TimePoint now, std::size_t thread,
-                                                       Duration duration, double load);
+  [[nodiscard]] std::vector<std::size_t> report_load(TimePoint now, std::size_t thread,
+                                                     Duration duration, double load);
 
  private:
   struct Thread {
@@ -51,7 +52,8 @@ class WorkerPlacement {
     [[nodiscard]] bool may_merge(TimePoint now, double total_load) const;
   };
 
-  [[nodiscard]] std::optional<std::size_t> merge_thread(TimePoint now, std::size_t thread);
+  [[nodiscard]] std::vector<std::size_t> merge_thread(TimePoint now, std::size_t thread);
+  [[nodiscard]] std::size_t find_idle_thread() const;
 
   std::vector<Thread> threads_;
   std::vector<double> worker_loads_;

@@ -58,25 +58,34 @@ void WorkerPool::update_placement(std::size_t thread, const WorkerGroup::Load& l
     placement_.set_worker_load(indices[index], load.worker_loads[index]);
   }
   const TimePoint now = io::read_host_time();
-  const auto target = load.has_overrun
-                          ? placement_.split_thread(now, thread)
-                          : placement_.report_load(now, thread, load.duration, load.busy_ratio);
-  if (!target) {
+  std::vector<std::size_t> targets;
+  if (load.overrun == WorkerGroup::Overrun::none) {
+    targets = placement_.report_load(now, thread, load.duration, load.busy_ratio);
+  } else if (load.overrun == WorkerGroup::Overrun::single) {
+    targets = placement_.split_thread(now, thread);
+  } else {
+    targets = placement_.spread_thread(now, thread);
+  }
+  if (targets.empty()) {
     return;
   }
-  const bool is_split = !placement_.get_workers(thread).empty();
-  Slot& target_slot = slots_[*target];
   slot.is_outdated = true;
-  target_slot.is_outdated = true;
+  for (const std::size_t target : targets) {
+    slots_[target].is_outdated = true;
+  }
   const std::vector<Worker*> previous_workers = slot.group.release_workers();
-  if (is_split) {
-    target_slot.group.copy_ticks(slot.group);
+  if (!placement_.get_workers(thread).empty()) {
+    for (const std::size_t target : targets) {
+      slots_[target].group.copy_ticks(slot.group);
+    }
     lock.unlock();
-    target_slot.wakeup.notify_one();
+    for (const std::size_t target : targets) {
+      slots_[target].wakeup.notify_one();
+    }
     return;
   }
-  // The target waits for the descriptors of its previous workers.
-  for (const std::size_t index : placement_.get_workers(*target)) {
+  // The target of a merge waits for the descriptors of its previous workers.
+  for (const std::size_t index : placement_.get_workers(targets.front())) {
     if (std::ranges::count(previous_workers, workers_[index].get()) == 0) {
       workers_[index]->post_task([] {});
     }

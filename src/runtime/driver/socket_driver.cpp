@@ -111,6 +111,7 @@ void SocketDriver::process() {
   if (core_->get_next_timeout() <= now) {
     core_->handle_timeout(now);
   }
+  link_.has_handshake_burst |= core_->get_load_monitor().take_handshake_burst();
   is_close_processed_ = core_->is_closed();
   flush();
 }

@@ -22,9 +22,10 @@ struct ThreadLink {
   /// cache.
   io::ReceiveBatch* receive_batch = nullptr;
 
-  // Set by the driver. The thread resets the first two.
+  // Set by the driver. The thread resets the first three.
   std::size_t packet_count = 0;
   bool has_urgent_traffic = false;
+  bool has_handshake_burst = false;
   bool has_work = false;  ///< Whether process is due before the next tick.
 
   /// Returns the CPU time that the endpoint and its application have used, on all threads.

@@ -37,6 +37,11 @@ class LoadController {
 
   [[nodiscard]] HandshakeBudget& get_handshake_budget() { return handshake_budget_; }
   [[nodiscard]] RequestPacer& get_request_pacer() { return request_pacer_; }
+  void record_handshake(TimePoint now) {
+    if (!handshake_limiter_.take_token(now, kMaxCalmHandshakeRate)) {
+      monitor_.handle_handshake_burst();
+    }
+  }
   /// Call it for every packet, so that handshakes yield to the sessions of a saturated worker.
   void sample_socket_delay(TimePoint now, TimePoint arrival_time) {
     if (now - arrival_time >
@@ -58,6 +63,9 @@ class LoadController {
   static constexpr Duration kMaxFloodDelay = std::chrono::milliseconds{5};
   static constexpr Duration kMaxBurstDelay = std::chrono::milliseconds{12};
   static constexpr std::size_t kMinSurgeRequestCount = 16;
+  /// RequestPacer protects only the connections of its own worker. More handshakes than this would
+  /// delay those of the other workers of its thread.
+  static constexpr RateLimit kMaxCalmHandshakeRate{.events_per_second = 50, .burst_size = 2};
 
   /// A measurement of every peer's rate, which follows a sample.
   struct Sweep {
@@ -88,6 +96,7 @@ class LoadController {
   endpoint::SessionTable& sessions_;
   HandshakeBudget handshake_budget_;
   RequestPacer request_pacer_;
+  RateLimiter handshake_limiter_;
 
   endpoint::LoadSample sample_;  ///< The latest one.
   double sample_rate_ = 0;       ///< The datagrams per second during `sample_`.
