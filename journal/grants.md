@@ -52,4 +52,5 @@ The gateway does not release the lease for an expired holder: another gateway ma
 ## Wrong guesses
 
 - **The latest credential is the best one.** It served all later handshakes at once, so a renewal that gateways refused ended the takeover at the next restart. See [the bug](bugs/refused-renewal-ended-takeover.md).
+- **A narrower grant can cancel its subscriptions.** They are soft state on other workers, and a cancellation missed some. See [the bug](bugs/holder-read-outside-grant.md).
 - **A short delegation bounds a compromised console.** The console supplies the page's script, and can have later delegations signed in advance. Only the grant's expiry bounds it. The limit of 15 minutes bounds the theft of an honest console's keys.

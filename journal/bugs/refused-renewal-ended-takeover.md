@@ -19,7 +19,7 @@ A model that recorded histories with grants, and one that used them as a platfor
 ## Fix
 
 1. The previous credential stays until a gateway accepts the new one. Handshakes use it while the new one is refused. It cannot stay longer, because a renewal may shorten a grant.
-2. The gateway's own cancellation removes the request.
+2. The gateway's own cancellation removed the request. [That was not enough](holder-read-outside-grant.md).
 3. Both name the error.
 
 ## Test

@@ -105,6 +105,18 @@ TEST_F(RelayGrantTest, RenewalForOtherRobotsEndsActiveAndParkedSubscriptions) {
   EXPECT_THAT(operator_side.sent, IsEmpty());
 }
 
+TEST_F(RelayGrantTest, NothingLeavesForRobotOutsideGrantWhateverIsStillSubscribed) {
+  receive_message(kFirstPage,
+                  LeaseRequest{.name = "r1", .read_channels = {2}, .is_observing = true});
+  const LeaseStatus status{.observed_channels = {2}};
+  receive_message(kRobot, status);
+  ASSERT_TRUE(is_uplink_forwarded());
+  operator_side.grants[kFirstPage].robot_patterns = {"r2"};
+  EXPECT_FALSE(is_uplink_forwarded());
+  receive_message(kRobot, status);
+  EXPECT_THAT(operator_side.sent, IsEmpty());
+}
+
 TEST_F(RelayGrantTest, RateOfVerificationsIsLimited) {
   EXPECT_CALL(operator_side, renew_grant).Times(4);
   for (int count = 0; count < 100; ++count) {

@@ -23,7 +23,7 @@ void ObserverSet::set_observers(std::vector<Observer> observers) {
 void ObserverSet::post_batch(Direction direction, ChannelId channel, const RelayBatch& batch) {
   for (const auto& [index, channels] : worker_channels_) {
     if (channels[static_cast<std::size_t>(direction)][channel]) {
-      forwarder_.post_message(index, ObservedBatch{observers_, direction, channel, batch},
+      forwarder_.post_message(index, ObservedBatch{observers_, robot_, direction, channel, batch},
                               kObserverQueueCapacity);
     }
   }

@@ -10,8 +10,8 @@ namespace mpdgram::takeover {
 /// new channels each cost a keyframe.
 class ObserverSet {
  public:
-  ObserverSet(Forwarder& forwarder, RobotConnection& connection)
-      : forwarder_(forwarder), connection_(connection) {}
+  ObserverSet(PeerId robot, Forwarder& forwarder, RobotConnection& connection)
+      : robot_(robot), forwarder_(forwarder), connection_(connection) {}
 
   void set_observers(std::vector<Observer> observers);
   void post_batch(Direction direction, ChannelId channel, const RelayBatch& batch);
@@ -35,6 +35,7 @@ class ObserverSet {
   }
 
  private:
+  PeerId robot_;
   Forwarder& forwarder_;
   RobotConnection& connection_;
   std::shared_ptr<const std::vector<Observer>> observers_;

@@ -22,7 +22,8 @@ constexpr Duration kDrivingTimeout = std::chrono::seconds{1};
 
 void OperatorLeg::handle_command(const Delivery& delivery, const Command& command) {
   const auto session = sessions_.find(command.session);
-  if (session == sessions_.end()) {
+  if (session == sessions_.end() ||
+      (is_holder_ && !get_permissions(session->second.robot_name).may_drive)) {
     forwarder_.get_drops(peer_).count_drops(Direction::commands, MissCause::not_lease_holder, 1);
     return;
   }
@@ -82,41 +83,25 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
                  is_refused});
 }
 
-bool OperatorLeg::handle_renewal(const Delivery& delivery, const GrantRenewal& renewal) {
+bool OperatorLeg::handle_renewal(const GrantRenewal& renewal) {
   const Grant* const grant = gateway_.find_grant(peer_);
   if (grant == nullptr || !renewal_limiter_.take_token(gateway_.get_time(), kRenewalLimit)) {
     return false;
   }
   const Grant previous = *grant;
   const GrantError error = gateway_.renew_grant(peer_, renewal.credential);
-  const Grant* const current = gateway_.find_grant(peer_);
-  const bool has_changed = current != nullptr && *current != previous;
-  if (has_changed) {
-    withdraw_requests(delivery, previous);
-  }
   forwarder_.send_message(peer_, GrantAnswer{renewal.version, error}, control_options_);
-  return has_changed;
+  const Grant* const current = gateway_.find_grant(peer_);
+  return current != nullptr && *current != previous;
 }
 
-void OperatorLeg::withdraw_requests(const Delivery& delivery, const Grant& previous) {
-  std::erase_if(sessions_, [this](const auto& entry) {
-    return !get_permissions(entry.second.robot_name).may_drive;
-  });
-  // Each cancellation ends a subscription, or a parked request that would start one.
-  for (const std::string& robot_name : std::set{requested_robots_}) {
-    const Permissions before = takeover::get_permissions(get_identity(), &previous, robot_name);
-    if (const Permissions after = get_permissions(robot_name);
-        (before.may_observe && !after.may_observe) || (before.may_drive && !after.may_drive)) {
-      route_request({{bus_.get_worker_index(), peer_, delivery.epoch},
-                     get_identity().name,
-                     robot_name,
-                     LeaseRequest{},
-                     delivery.get_relay_options(kControlChannel, kControlSendOptions.priority),
-                     gateway_.get_time(),
-                     true,
-                     true});
-    }
+bool OperatorLeg::may_read(PeerId robot) const {
+  if (!is_holder_) {
+    return true;  // An enrolled key's permissions last as long as its connection.
   }
+  const Peer* const identity = gateway_.get_peer(robot);
+  return identity != nullptr && gateway_.find_grant(peer_) != nullptr &&
+         get_permissions(identity->name).may_observe;
 }
 
 bool OperatorLeg::bind_session(TimePoint now, const LeaseRequest& request) {
@@ -128,11 +113,6 @@ bool OperatorLeg::bind_session(TimePoint now, const LeaseRequest& request) {
 }
 
 void OperatorLeg::route_request(const OperatorRequest& message) {
-  if (message.is_cancellation()) {
-    requested_robots_.erase(message.robot_name);
-  } else if (is_holder_name(message.operator_name)) {
-    requested_robots_.insert(message.robot_name);
-  }
   RobotDirectory::Location location;
   bus_.access_directory([&](RobotDirectory& directory) {
     directory.store_request(message);
@@ -163,13 +143,12 @@ void OperatorLeg::handle_event(const Event& event) {
     // The new connection may be that of another process.
     epoch_ = event.epoch;
     sessions_.clear();
-    requested_robots_.clear();
     forwarder_.get_drops(peer_) = {};
   }
 }
 
 void OperatorLeg::handle_message(const StreamBatch& message) {
-  if (message.route.epoch < epoch_) {
+  if (message.route.epoch < epoch_ || !may_read(message.robot)) {
     forwarder_.discard_batch(message.batch, MissCause::disconnected);
   } else if (message.batch.options.token != 0) {
     driving_end_time_ = gateway_.get_time() + kDrivingTimeout;
@@ -181,8 +160,8 @@ void OperatorLeg::handle_message(const StreamBatch& message) {
   }
 }
 
-void OperatorLeg::send_observed_batch(Epoch epoch, RelayBatch batch) {
-  if (epoch >= epoch_) {
+void OperatorLeg::send_observed_batch(Epoch epoch, PeerId robot, RelayBatch batch) {
+  if (epoch >= epoch_ && may_read(robot)) {
     if (gateway_.get_time() < driving_end_time_) {
       batch.options.priority = Priority::low;
     }

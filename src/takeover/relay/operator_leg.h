@@ -20,11 +20,11 @@ class OperatorLeg {
   void handle_command(const Delivery& delivery, const Command& command);
   void handle_request(const Delivery& delivery, LeaseRequest request);
   /// Returns true if the peer's grant has changed.
-  bool handle_renewal(const Delivery& delivery, const GrantRenewal& renewal);
+  bool handle_renewal(const GrantRenewal& renewal);
   void handle_event(const Event& event);
   void handle_message(const StreamBatch& message);
   /// Sends `batch` if the connection with `epoch` has room for it. No outcome has any effect.
-  void send_observed_batch(Epoch epoch, RelayBatch batch);
+  void send_observed_batch(Epoch epoch, PeerId robot, RelayBatch batch);
 
  private:
   /// A session that may command. It never changes its robot.
@@ -37,8 +37,8 @@ class OperatorLeg {
   [[nodiscard]] Permissions get_permissions(std::string_view robot_name) const {
     return takeover::get_permissions(get_identity(), gateway_.find_grant(peer_), robot_name);
   }
-  /// Ends what the peer has requested under its `previous` grant, and may no longer do.
-  void withdraw_requests(const Delivery& delivery, const Grant& previous);
+  /// A renewal can narrow a grant, while subscriptions at other workers last until they expire.
+  [[nodiscard]] bool may_read(PeerId robot) const;
   /// Returns false if the session of `request` is that of another robot.
   [[nodiscard]] bool bind_session(TimePoint now, const LeaseRequest& request);
   /// Parks `message`, and passes it to the robot's worker if there is one.
@@ -51,10 +51,11 @@ class OperatorLeg {
   api::InternalGateway& gateway_;
   WorkerBus& bus_;
   Forwarder& forwarder_;
-  Epoch epoch_ = 0;                         ///< Of the latest connection.
-  std::map<SessionId, Session> sessions_;   ///< Of that connection.
-  CommandBatch command_message_;            ///< Addresses all that `commands_` holds.
-  std::set<std::string> requested_robots_;  ///< On that connection, if the peer has a grant.
+  /// A stalled worker may post to a holder that has been removed.
+  bool is_holder_ = gateway_.get_peer(peer_) == nullptr || is_holder_name(get_identity().name);
+  Epoch epoch_ = 0;                        ///< Of the latest connection.
+  std::map<SessionId, Session> sessions_;  ///< Of that connection.
+  CommandBatch command_message_;           ///< Addresses all that `commands_` holds.
   BatchAssembler commands_{std::bind_front(&OperatorLeg::post_commands, this)};
   std::set<std::uint16_t> refused_subchannels_;        ///< Those whose latest batch was refused.
   TimePoint driving_end_time_ = TimePoint::min();      ///< Until then, observed robots yield.

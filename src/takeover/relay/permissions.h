@@ -15,8 +15,9 @@ struct Permissions {
   friend bool operator==(const Permissions&, const Permissions&) = default;
 };
 
-/// The relay's only decision of authorization. It applies to each request, and again when a grant
-/// is renewed. `grant` is that of api::InternalGateway::find_grant.
+/// The relay's only decision of authorization. It applies to each request, and for a grant also to
+/// each command and to all that the peer reads. `grant` is that of
+/// api::InternalGateway::find_grant.
 [[nodiscard]] inline Permissions get_permissions(const Peer& peer, const Grant* grant,
                                                  std::string_view robot_name) {
   if (is_holder_name(peer.name) && (grant == nullptr || !grant::covers_robot(*grant, robot_name))) {

@@ -90,7 +90,8 @@ void Relay::handle_messages(std::span<const RelayMessage> messages) {
       for (const auto& [route, channels] : *observed->observers) {
         if (route.worker_index == bus_.get_worker_index() &&
             channels[static_cast<std::size_t>(observed->direction)][observed->channel]) {
-          get_operator_leg(route.peer).send_observed_batch(route.epoch, observed->batch);
+          get_operator_leg(route.peer)
+              .send_observed_batch(route.epoch, observed->robot, observed->batch);
         }
       }
     } else if (const auto* settlement = std::get_if<Settlement>(&message)) {
@@ -172,7 +173,7 @@ void Relay::handle_control_message(PeerRole role, const Delivery& delivery) {
   } else if (request != nullptr) {
     get_operator_leg(delivery.peer).handle_request(delivery, std::move(*request));
   } else if (const auto* renewal = std::get_if<GrantRenewal>(&*message)) {
-    if (!is_robot && get_operator_leg(delivery.peer).handle_renewal(delivery, *renewal)) {
+    if (!is_robot && get_operator_leg(delivery.peer).handle_renewal(*renewal)) {
       log_grant(delivery.peer);
     }
   } else if (is_robot) {

@@ -50,8 +50,7 @@ struct OperatorRequest {
   LeaseRequest request;  ///< Without its name.
   SendOptions options;
   TimePoint arrival_time;
-  bool is_answered = false;   ///< The operator's worker has sent its GatewayAnswer.
-  bool is_withdrawn = false;  ///< A cancellation by the gateway, which no status may follow.
+  bool is_answered = false;  ///< The operator's worker has sent its GatewayAnswer.
 };
 
 /// To the robot's worker.
@@ -65,6 +64,7 @@ struct CommandBatch {
 /// To the operator's worker: the robot's datagrams for its driver, or a control message.
 struct StreamBatch {
   OperatorRoute route;
+  PeerId robot{};
   RelayBatch batch;
 };
 
@@ -79,6 +79,7 @@ struct Observer {
 /// To a worker, for its own `observers` that read `channel` in `direction`.
 struct ObservedBatch {
   std::shared_ptr<const std::vector<Observer>> observers;
+  PeerId robot{};
   Direction direction = Direction::uplink;
   ChannelId channel = 0;
   RelayBatch batch;

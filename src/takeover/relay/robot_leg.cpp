@@ -186,11 +186,6 @@ void RobotLeg::add_parked_requests(std::span<const OperatorRequest> messages) {
 }
 
 void RobotLeg::handle_message(const OperatorRequest& message) {
-  if (message.is_withdrawn) {
-    requests_.erase(message.operator_name);
-    apply_requests();
-    return;
-  }
   const bool is_new = store_request(message);
   const Request& request = requests_.at(message.operator_name);
   const TimePoint send_time = *message.options.capture_time;
@@ -472,7 +467,7 @@ std::uint16_t RobotLeg::get_subchannel(SubstreamId substream, Direction directio
 
 void RobotLeg::post_to_operator(const Request& request, const RelayBatch& batch) {
   const bool is_query = request.action == LeaseAction::query;
-  if (!forwarder_.post_message(request.route.worker_index, StreamBatch{request.route, batch},
+  if (!forwarder_.post_message(request.route.worker_index, StreamBatch{request.route, peer_, batch},
                                is_query ? kObserverQueueCapacity : kWorkerQueueCapacity)) {
     forwarder_.discard_batch(batch, MissCause::gateway_overloaded);
   }

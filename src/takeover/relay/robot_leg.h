@@ -136,7 +136,7 @@ class RobotLeg {
   DeadlineQueue<CommandBatch> waiting_commands_;
   /// Those that have arrived before the connection's first status.
   DeadlineQueue<std::pair<HeldDelivery, StreamHeader>> early_datagrams_;
-  ObserverSet observers_{forwarder_, connection_};
+  ObserverSet observers_{peer_, forwarder_, connection_};
   RateLimiter query_limiter_;
   TimePoint forward_time_ = TimePoint::min();  ///< Of the latest request to the robot.
   TimePoint announcement_time_ = TimePoint::min();
