@@ -102,3 +102,7 @@ But they put robots back on a gateway that keeps losing 2%, which robots must ha
 
 **Observers kept robots moving.** A gateway's load included the operators' legs, but an offer stated only the robot's own. So a move of an observed robot reversed the imbalance: 145 moves of 10 robots in 120 s.
 The relay now states each robot's subscribers, and their legs count as that robot's load.
+
+## After the speed work
+
+The second series asks whether those fixes and the gateway's shared threads hold at full size, beside the first build on the same machines.
