@@ -2,6 +2,7 @@
 // inputs of its gateway or of one robot to a file. The core is deterministic, so `replay` repeats
 // that endpoint's work without the others, which keeps callgrind fast and its cache undisturbed.
 
+#include <cmath>
 #include <cstdio>
 #include <exception>
 #include <fstream>
@@ -19,6 +20,8 @@
 namespace mpdgram::protocol_cost {
 namespace {
 
+constexpr double kQueueAngularRate = 4;  ///< In radians per second.
+
 /// The start of a trace file.
 struct Workload {
   std::uint32_t robot_count = 250;
@@ -26,6 +29,7 @@ struct Workload {
   std::size_t payload_size = 1200;
   std::array<double, kPathCount> delays_ms{0.05, 0.05};
   double jitter_ms = 0;
+  double queue_ms = 0;  ///< The peak of a queue that all uplinks share.
   double loss_ratio = 0;
   double warmup_seconds = 3;
   double measured_seconds = 1;
@@ -118,7 +122,11 @@ class Recorder {
       return;
     }
     TimePoint& time = nodes_[robot].link_times.at((is_uplink ? 0 : kPathCount) + path);
-    time = std::max(time, now_ + from_milliseconds(workload_.delays_ms.at(path) +
+    const double queue_ms =
+        is_uplink ? workload_.queue_ms *
+                        std::abs(std::sin(kQueueAngularRate * to_seconds(now_ - kStartTime)))
+                  : 0;
+    time = std::max(time, now_ + from_milliseconds(workload_.delays_ms.at(path) + queue_ms +
                                                    workload_.jitter_ms * draw_fraction()));
     const SocketAddress robot_address{
         {10, 0, 0, path}, static_cast<std::uint16_t>(robot + 1), AddressFamily::ipv4};
@@ -224,6 +232,7 @@ int run_program(int argument_count, char** arguments) {
   record->add_option("--size", workload.payload_size);
   record->add_option("--delay-ms", workload.delays_ms)->delimiter(',');
   record->add_option("--jitter-ms", workload.jitter_ms);
+  record->add_option("--queue-ms", workload.queue_ms);
   record->add_option("--loss", workload.loss_ratio);
   record->add_option("--warmup", workload.warmup_seconds);
   record->add_option("--duration", workload.measured_seconds);

@@ -19,6 +19,7 @@ CELLULAR = "--delay-ms 15,35 --jitter-ms 4 --loss 0.001"
 WORKLOADS = {
     "loopback": "--robots 250 --duration 0.5",
     "cellular": f"--robots 250 --duration 0.5 {CELLULAR}",
+    "queued": "--robots 250 --warmup 12 --duration 0.5 --delay-ms 15,35 --queue-ms 16",
     "parked": "--robots 3000 --rate 5 --warmup 9 --duration 1",
     "busy": f"--robots 3000 --size 400 --duration 0.2 {CELLULAR}",
     "robot": f"--robots 1 --measure-robot --duration 20 {CELLULAR}",

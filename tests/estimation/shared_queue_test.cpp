@@ -1,3 +1,4 @@
+#include <array>
 #include <memory>
 #include <random>
 
@@ -47,6 +48,26 @@ TEST_F(QueueCorrelatorTest, DetectsSharedQueueWithinTwoSecondsUntilSamplesAreSta
   EXPECT_TRUE(detect_sharing(true));
   EXPECT_TRUE(is_shared(now, *second));
   EXPECT_FALSE(is_shared(now + 5s, first));
+}
+
+TEST_F(QueueCorrelatorTest, FindsOverloadedPartnerBehindEnoughOthers) {
+  std::array<QueueSignature, 6> others;
+  others.back().set_overloaded(true);
+  for (QueueSignature& other : others) {
+    correlator.add_signature(other);
+  }
+  for (int interval = 0; interval < 30; ++interval, now += 100ms) {
+    const Duration delay = 10ms + draw_jitter(random, 30ms);
+    first.add_sample(now, delay, {});
+    for (QueueSignature& other : others) {
+      other.add_sample(now, delay, {});
+    }
+  }
+  EXPECT_EQ(correlator.count_partners(now, first, 3).overloaded_count, 1);
+  others[4].set_overloaded(true);
+  EXPECT_EQ(correlator.count_partners(now, first, 3).overloaded_count, 2);
+  others.back().set_overloaded(false);
+  EXPECT_EQ(correlator.count_partners(now, first, 3).overloaded_count, 1);
 }
 
 TEST_F(QueueCorrelatorTest, SharingHoldsWhileQueueStandsAndEndsWithIt) {

@@ -29,7 +29,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   void handle_packet(TimePoint now, const ReceivedPacket& packet) override {
     load_.sample_socket_delay(now, packet.arrival_time);
     const auto view = wire::parse_packet(packet.bytes);
-    if (!view) {
+    if (!view) [[unlikely]] {
       count_drop(DropReason::malformed);
     } else if (const endpoint::Session* session = get_sessions().handle_packet(now, packet, *view);
                session == nullptr) {

@@ -55,7 +55,7 @@ std::optional<GatewayPinger::Answer> GatewayPinger::handle_packet(const Received
                 packet.arrival_time - std::exchange(ping.send_time, kNever) - *queue_delay};
 }
 
-std::optional<Transmit> GatewayPinger::poll_transmit(TimePoint now, std::span<std::byte> buffer) {
+std::optional<Transmit> GatewayPinger::write_next_ping(TimePoint now, std::span<std::byte> buffer) {
   while (sent_count_ < pings_.size()) {
     const PacketNumber number = first_number_ + sent_count_;
     Ping& ping = pings_[sent_count_++];

@@ -33,9 +33,13 @@ class GatewayPinger {
   /// Returns nothing unless `packet` is the first answer to one of the pings.
   [[nodiscard]] std::optional<Answer> handle_packet(const ReceivedPacket& packet,
                                                     const wire::PacketView& view);
-  [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer);
+  [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer) {
+    return sent_count_ < pings_.size() ? write_next_ping(now, buffer) : std::nullopt;
+  }
 
  private:
+  [[nodiscard]] std::optional<Transmit> write_next_ping(TimePoint now, std::span<std::byte> buffer);
+
   struct Ping {
     PeerId gateway{};
     unsigned round = 0;

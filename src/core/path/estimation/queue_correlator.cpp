@@ -94,7 +94,9 @@ QueueCorrelator::Partners QueueCorrelator::count_partners(TimePoint now,
     if (++other == signatures_.end()) {
       other = signatures_.begin();
     }
-    if (&*other == &signature) {
+    // Beyond `max_count` partners, only overloaded ones count, and there may be no more of those.
+    if (&*other == &signature ||
+        (partners.count >= max_count && partners.overloaded_count == overloaded_count_)) {
       break;
     }
     if ((partners.count < max_count || other->is_overloaded()) && other->has_cross_traffic(now) &&

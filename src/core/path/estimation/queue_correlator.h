@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <utility>
 
 #include <boost/intrusive/list.hpp>
 
@@ -14,6 +15,11 @@ namespace mpdgram::estimation {
 class QueueSignature : public boost::intrusive::list_base_hook<
                            boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
+  QueueSignature() = default;
+  QueueSignature(const QueueSignature&) = delete;
+  QueueSignature& operator=(const QueueSignature&) = delete;
+  ~QueueSignature() { set_overloaded(false); }
+
   /// `own_busy_time` is how long the subflow's own link worked for the packets since the last call.
   void add_sample(TimePoint time, Duration queue_delay, Duration own_busy_time);
 
@@ -22,7 +28,11 @@ class QueueSignature : public boost::intrusive::list_base_hook<
   [[nodiscard]] bool is_correlated(const QueueSignature& other) const;
 
   /// Whether the subflow's sender limits it because of persistent overload.
-  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  void set_overloaded(bool is_overloaded) {
+    if (std::exchange(is_overloaded_, is_overloaded) != is_overloaded && is_linked()) {
+      *overloaded_count_ += is_overloaded ? 1 : -1;
+    }
+  }
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
 
  private:
@@ -38,6 +48,7 @@ class QueueSignature : public boost::intrusive::list_base_hook<
   int sample_count_ = 0;
   bool is_overloaded_ = false;
   TimePoint sharing_expiry_ = kDistantPast;  ///< See QueueCorrelator::check_sharing.
+  int* overloaded_count_ = nullptr;          ///< Of the correlator that lists this signature.
   Duration previous_delay_{};
   Duration mean_delay_{};
   double utilization_ = 0;
@@ -53,7 +64,11 @@ class QueueCorrelator {
   };
 
   /// `signature` removes itself when it is destroyed.
-  void add_signature(QueueSignature& signature) { signatures_.push_back(signature); }
+  void add_signature(QueueSignature& signature) {
+    signatures_.push_back(signature);
+    signature.overloaded_count_ = &overloaded_count_;
+    overloaded_count_ += signature.is_overloaded() ? 1 : 0;
+  }
   /// Counts the other subflows that share the queue of `signature`, until `max_count` of them are
   /// overloaded.
   [[nodiscard]] Partners count_partners(TimePoint now, const QueueSignature& signature,
@@ -64,6 +79,7 @@ class QueueCorrelator {
 
  private:
   boost::intrusive::list<QueueSignature, boost::intrusive::constant_time_size<false>> signatures_;
+  int overloaded_count_ = 0;
 };
 
 }  // namespace mpdgram::estimation
