@@ -375,7 +375,7 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
     flush();
   }
   [[nodiscard]] const Grant* find_grant(PeerId peer) const override {
-    return get_core().find_grant(peer);
+    return get_core().find_grant(get_time(), peer);
   }
   GrantError renew_grant(PeerId peer, Payload credential) override {
     return flush_after(get_core().renew_grant(get_time(), peer, credential));

@@ -75,7 +75,8 @@ class GrantAdmissionTest : public testing::Test {
 TEST_F(GrantAdmissionTest, ExpiryEndsConnectionAndGatewayStatesCause) {
   const PeerId peer = connect_holder();
   EXPECT_THAT(gateway.get_core().get_peer(peer)->name, testing::MatchesRegex("alice#[0-9a-f]{16}"));
-  EXPECT_EQ(*gateway.get_core().find_grant(peer), grant);
+  EXPECT_EQ(*gateway.get_core().find_grant(fleet.get_time(), peer), grant);
+  EXPECT_EQ(gateway.get_core().find_grant(start_time + 10s, peer), nullptr);  // Before its timer.
   std::set<GrantError> errors;
   fleet.filter = [&](const TestPacket& packet) {
     if (const auto rejection = handshake::decode_rejection(packet.parse());
@@ -86,7 +87,7 @@ TEST_F(GrantAdmissionTest, ExpiryEndsConnectionAndGatewayStatesCause) {
   };
   fleet.run_for(15s);
   EXPECT_EQ(get_revocation_time() / 1ms, 10'000);
-  EXPECT_EQ(gateway.get_core().find_grant(peer), nullptr);
+  EXPECT_EQ(gateway.get_core().find_grant(fleet.get_time(), peer), nullptr);
   EXPECT_THAT(errors, ElementsAre(GrantError::expired));
   EXPECT_EQ(gateway.find_events<Connected>().size(), 1);
 }
@@ -153,7 +154,7 @@ TEST_F(GrantAdmissionTest, EnrolledKeyStaysWhatItsFileSays) {
   fleet.start_robot(0);
   fleet.run_for(15s);
   EXPECT_EQ(gateway.find_events<Connected>().at(0).peer, PeerId{0});
-  EXPECT_EQ(gateway.get_core().find_grant(PeerId{0}), nullptr);
+  EXPECT_EQ(gateway.get_core().find_grant(fleet.get_time(), PeerId{0}), nullptr);
   EXPECT_THAT(gateway.get_reset_reasons(), IsEmpty());
 }
 
@@ -190,7 +191,7 @@ TEST_F(GrantAdmissionTest, LongestCredentialFitsMinimumPacketAndIsEncrypted) {
     }
     return true;
   };
-  EXPECT_NE(gateway.get_core().find_grant(connect_holder()), nullptr);
+  EXPECT_NE(gateway.get_core().find_grant(start_time, connect_holder()), nullptr);
 }
 
 TEST_F(GrantAdmissionTest, OneGrantHasBoundedNumberOfDelegates) {

@@ -228,12 +228,12 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     robots_.get_holders().set_verifier(now, std::move(verifier));
   }
 
-  [[nodiscard]] const Grant* find_grant(PeerId peer) const override {
-    return robots_.get_holders().find_grant(peer);
+  [[nodiscard]] const Grant* find_grant(TimePoint now, PeerId peer) const override {
+    return robots_.get_holders().find_grant(peer, now);
   }
 
   GrantError renew_grant(TimePoint now, PeerId peer, Payload credential) override {
-    const Grant* const previous = find_grant(peer);
+    const Grant* const previous = find_grant(now, peer);
     if (previous == nullptr) {
       return GrantError::expired;
     }

@@ -83,7 +83,7 @@ class GatewayCore : public endpoint::EndpointCore {
   virtual void change_peers(TimePoint now, const SharedPeerDirectory& directory,
                             std::span<const PeerChange> changes) = 0;
   virtual void set_credential_verifier(TimePoint now, SharedCredentialVerifier verifier) = 0;
-  [[nodiscard]] virtual const Grant* find_grant(PeerId peer) const = 0;
+  [[nodiscard]] virtual const Grant* find_grant(TimePoint now, PeerId peer) const = 0;
   [[nodiscard]] virtual GrantError renew_grant(TimePoint now, PeerId peer, Payload credential) = 0;
   [[nodiscard]] virtual std::optional<ConnectionStatistics> sample_statistics(TimePoint now,
                                                                               PeerId robot) = 0;

@@ -71,9 +71,11 @@ const Peer* GrantHolders::find_identity(PeerId peer) const {
   return entry != holders_.end() ? &entry->second.identity : nullptr;
 }
 
-const Grant* GrantHolders::find_grant(PeerId peer) const {
+const Grant* GrantHolders::find_grant(PeerId peer, TimePoint now) const {
   const auto entry = holders_.find(peer);
-  return entry != holders_.end() && entry->second.grant ? &*entry->second.grant : nullptr;
+  return entry != holders_.end() && entry->second.grant && now < entry->second.deadline
+             ? &*entry->second.grant
+             : nullptr;
 }
 
 std::vector<PeerId> GrantHolders::take_ended_holders(TimePoint now) {

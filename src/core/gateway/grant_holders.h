@@ -38,7 +38,8 @@ class GrantHolders {
   /// Returns null unless `peer` is a holder. The name is that of make_holder_name.
   [[nodiscard]] const Peer* find_identity(PeerId peer) const;
   /// Returns null unless `peer` is a holder whose grant has not ended.
-  [[nodiscard]] const Grant* find_grant(PeerId peer) const;
+  /// With `now`, that includes an expiry that take_ended_holders has not yet returned.
+  [[nodiscard]] const Grant* find_grant(PeerId peer, TimePoint now = TimePoint::min()) const;
 
   /// Returns the holders whose grants have ended since the previous call.
   [[nodiscard]] std::vector<PeerId> take_ended_holders(TimePoint now);

@@ -39,7 +39,9 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
   const TimePoint now = gateway_.get_time();
   const bool is_query = request.action == LeaseAction::query;
   commands_.flush_overdue_batches(is_query || request.state.has_queued_commands ? now : kNever);
+  // The reset that follows an expiry states the cause.
   if (delivery.payload.size() > kMaxRequestSize ||
+      (is_holder_ && gateway_.find_grant(peer_) == nullptr) ||
       !(is_query ? query_limiter_.take_token(now, kObserverQueryLimit)
                  : request_limiter_.take_token(now, kRequestLimit))) {
     return;
