@@ -39,8 +39,8 @@ class HistoryBuilder:
     """Each node has one application, whose launch identifier is the node's index."""
 
     def __init__(self) -> None:
-        self.history = History(PLAN, [], [], [], [], [], [], [], [], [], [], [], [], [], [], set(),
-                               set(), set(), SHUTDOWN_TIME)
+        self.history = History(PLAN, [], [], [], [], [], [], [], [], [], [], [], [], [], [], [],
+                               set(), set(), set(), SHUTDOWN_TIME)
         self._epochs = itertools.count(100)
         self._payload_ids = itertools.count(1000)
         self._launch_ids = itertools.count(1000)
@@ -219,10 +219,26 @@ def add_switched_robots(builder: HistoryBuilder) -> list[Connection]:
     return [first, second]
 
 
+def add_grant_holders(builder: HistoryBuilder) -> Connection:
+    """Each holder drives switched-2 in turn, and has its grant renewed meanwhile."""
+    connection = builder.add_connection(SWITCHED_ROBOTS[2], "gateway-2", 1)
+    for holder, start_time in ("holder", 10), ("page", 87):
+        builder.history.grants.extend(
+            records.Grant(holder, "driver", [connection.robot], time, time + 5)
+            for time in (start_time - 1, start_time + 1))
+        builder.add_call(holder, "acquire", connection.robot, start_time - 0.1)
+        builder.add_lease_event(connection.robot, holder, start_time)
+        builder.add_takeover(connection, holder, start_time, start_time + 3)
+        builder.add_call(holder, "release", "", start_time + 2.9)
+        builder.add_event(connection, holder, "reset", start_time + 3)
+        builder.add_lease_event(connection.robot, "", start_time + 3)
+    return connection
+
+
 def build_history() -> History:
     builder = HistoryBuilder()
     connections = [add_moving_robot(builder), *(
-        builder.add_connection(f"robot-{index}", f"gateway-{index % 5}", 45)
+        builder.add_connection(f"robot-{index}", f"gateway-{index % 5 - (index == 7)}", 45)
         for index in range(1, 10))]
     builder.history.faults.append(records.AppliedFault("robot-5", "PAUSE_APPLICATION", 50, 50.5))
     for time in list_times(49.6, 49.95, 40):
@@ -230,7 +246,8 @@ def build_history() -> History:
     for connection in connections:
         builder.add_traffic(connection, 87, 88)
         builder.add_datagram(connection, connection.robot, 110.9, is_lost=True)
-    for connection in *connections, add_leased_robot(builder), *add_switched_robots(builder):
+    for connection in (*connections, add_leased_robot(builder), *add_switched_robots(builder),
+                       add_grant_holders(builder)):
         builder.add_resets(connection, SHUTDOWN_TIME + 0.1)
     for node in NODES:
         builder.add_exit(node, "SIGTERM", 0, SHUTDOWN_TIME + 0.2)

@@ -21,6 +21,7 @@ from .builds import ROLE_NAMES, Builds, parse_role_builds
 from .daemon_config import create_keys
 from .delivery_checks import check_tail_gaps
 from .gateway_list import GatewayList
+from .grant_issuer import GrantIssuer
 from .history import add_resolutions, load_history
 from .injector import PROCESS_TIMEOUT_S, Injector
 from .plan import NODES, Plan
@@ -61,12 +62,15 @@ def record_run(builds: Builds, seed: int, fault_duration_s: float) -> None:
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)  # For the lease.
     create_keys(builds.default_directory / "mpdgram")
     gateway_list = GatewayList(builds.default_directory / "mpdgram")
+    issuer = GrantIssuer(builds.default_directory / "mpdgram")
     plan = Plan(seed, time.time() + STARTUP_DURATION_S, fault_duration_s)
     Path("plan.pickle").write_bytes(pickle.dumps(plan))
-    executor = ThreadPoolExecutor(len(NODES))
+    executor = ThreadPoolExecutor(len(NODES) + len(issuer.holders))
+    renewals = executor.map(lambda node: issuer.follow_plan(plan, node), issuer.holders)
     injectors = list(executor.map(
         lambda node: Injector(builds, gateway_list, plan, node), NODES.values()))
     list(executor.map(Injector.apply_faults, injectors))
+    list(renewals)
     deadline = time.time() + PROCESS_TIMEOUT_S
     while any(check_tail_gaps(load_history(plan))) and time.time() < deadline:
         time.sleep(1)

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from typing import Protocol
 
 import mpdgram
 
@@ -17,6 +18,13 @@ ACTION_WEIGHTS = {
 }
 
 
+class AccessClient(Protocol):
+    def acquire_lease(self, robot: str, /) -> object: ...
+    def release_lease(self, robot: str, /) -> object: ...
+    def observe_robot(self, robot: str, /) -> object: ...
+    def unobserve_robot(self, robot: str, /) -> object: ...
+
+
 class AccessRequester:
     def __init__(self, plan: Plan, node: Node, launch_id: int, recorder: Recorder) -> None:
         self._plan = plan
@@ -29,7 +37,7 @@ class AccessRequester:
         if node.permission == Permission.OBSERVER:  # Only the scripted operators may drive it.
             self._robots.append(LEASED_ROBOT)
 
-    def make_due_call(self, client: mpdgram.Client) -> None:
+    def make_due_call(self, client: AccessClient) -> None:
         start_time = time.time()
         if not self._due_time <= start_time < self._plan.traffic_end_time:
             return

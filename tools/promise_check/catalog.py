@@ -9,8 +9,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
-from . import (access_checks, control_checks, delivery_checks, move_checks, numbering_checks,
-               outcome_checks, receipt_checks, relay_checks, timing_checks)
+from . import (access_checks, control_checks, delivery_checks, grant_checks, move_checks,
+               numbering_checks, outcome_checks, receipt_checks, relay_checks, timing_checks)
 from .history import History, is_observer, is_operator
 from .log_reader import DELIVERED, FORWARDED, RelayedDatagram
 from .packet_matching import MAX_COMMAND_HEADER_SIZE
@@ -182,6 +182,8 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
         remove_records("deliveries", lambda delivery: not is_observer(delivery.node)),
     access_checks.check_access_progress:
         remove_records("deliveries", lambda delivery: delivery.node == STOPPED_OBSERVER),
+    grant_checks.check_holder_stays_within_grant:
+        change_field("grants", "expiry_time", lambda grant: grant.time + 1, step=1),
     relay_checks.check_relayed_losses_have_gaps: lose_relayed_datagrams_silently,
     relay_checks.check_operator_sequence_is_complete: lose_relayed_datagrams_silently,
     relay_checks.check_relayed_batch_flags:
@@ -246,6 +248,8 @@ TIMING_CHECKS: dict[Callable[[History], timing_checks.Measurement], Mutation] = 
         remove_records("deliveries", lambda delivery: delivery.sequence % 10 == 0),
     access_checks.measure_dead_path_report_delay_s:
         change_field("link_reports", "time", lambda report: report.time + 1, step=1),
+    grant_checks.measure_grant_change_delay_s:
+        change_field("grants", "robots", lambda _: [], step=1),
     numbering_checks.measure_renumbering_duration_s: shift_downlink_numbers,
     numbering_checks.measure_ambiguous_packet_ratio:
         lambda history: replace(history, packets=history.packets * 2),

@@ -7,13 +7,14 @@ from pathlib import Path
 from .channel_application import ChannelApplication
 from .client_application import ClientApplication
 from .library_application import LibraryApplication
+from .page_application import PageApplication
 from .plan import NODES
 from .relay import Relay
 from .station_application import StationApplication
 
-PROGRAMS: dict[str, type[ChannelApplication | LibraryApplication | Relay]] = {
+PROGRAMS: dict[str, type[ChannelApplication | LibraryApplication | PageApplication | Relay]] = {
     "channel": ChannelApplication, "client": ClientApplication, "library": LibraryApplication,
-    "relay": Relay, "station": StationApplication}
+    "page": PageApplication, "relay": Relay, "station": StationApplication}
 
 if __name__ == "__main__":
     kind, node_name, launch_id = sys.argv[1:]

@@ -18,6 +18,7 @@ from .plan import COMMAND_CHANNEL_OFFSET, NODES, Permission, Plan, Role
 MIN_COMMAND_SEQUENCE = 1 << 24
 # Twice the time for which a gateway serves an observer that was paused before it could stop.
 OBSERVATION_TIMEOUT_S = 6.0
+GRANT_RELOAD_DELAY_S = 1.5
 
 
 class Stream(NamedTuple):
@@ -33,7 +34,7 @@ class Request(NamedTuple):
 
     start_time: float
     call_end_time: float
-    cancel_time: float  # The start of the first call or SIGTERM that can have ended it.
+    cancel_time: float  # The start of the first call, fault or grant that can have ended it.
     end_time: float
 
 
@@ -92,6 +93,7 @@ class History:
     events: list[records.ConnectionEvent]
     lease_events: list[records.LeaseEvent]
     access_calls: list[records.AccessCall]
+    grants: list[records.Grant]
     link_reports: list[records.LinkReport]
     packets: list[records.DataPacket]
     faults: list[records.AppliedFault]
@@ -180,10 +182,11 @@ class History:
                     other for other in self.access_calls if other.node == call.node
                     and other.start_time > call.start_time and can_cancel(other, call)]
                 terminations = [fault for fault in self.faults if fault.node == call.node
-                                and fault.kind == "TERMINATE" and fault.end_time > call.start_time]
+                                and fault.kind in ("TERMINATE", "INTERRUPTION")
+                                and fault.end_time > call.start_time]
                 requests[call.node, call.action, call.robot].append(Request(
                     call.start_time, call.end_time,
-                    min([math.inf, *(other.start_time for other in cancellations),
+                    min([self._find_grant_end(call), *(other.start_time for other in cancellations),
                          *(fault.start_time for fault in terminations)]),
                     min([self.find_exit(call.node, call.end_time).time,
                          *(other.end_time for other in cancellations if other.is_accepted)])))
@@ -220,6 +223,23 @@ class History:
         for connection, kind, sequence in self.log_entries:
             positions[kind].add((streams[connection], sequence))
         return positions
+
+    def list_grants(self, node: str) -> list[records.Grant]:
+        return [grant for grant in self.grants if grant.node == node]
+
+    def _find_grant_end(self, call: records.AccessCall) -> float:
+        """Return the first time from which some gateway may refuse the request of `call`."""
+        grants = [grant for grant in self.list_grants(call.node)
+                  if grant.expiry_time > call.start_time]
+        end_times = [fault.start_time for fault in self.faults
+                     if (fault.node, fault.kind) == (call.node, "REMOVE_ISSUER")
+                     and fault.end_time + GRANT_RELOAD_DELAY_S > call.start_time]
+        for grant, renewal_time in zip(grants, [*(item.time for item in grants[1:]), math.inf]):
+            if not grant.permits(call.robot, call.action == "acquire"):
+                end_times.append(grant.time)
+            if renewal_time + GRANT_RELOAD_DELAY_S > grant.expiry_time:
+                end_times.append(grant.expiry_time)
+        return min(end_times, default=math.inf)
 
     def find_position(self, packet: records.DataPacket) -> Position | None:
         """Return None if no log identifies the packet's connection."""
@@ -305,7 +325,7 @@ def add_resolutions(history: History, binary: Path) -> History:
     resolutions = {}
     command_rows: dict[CommandId, list[str]] = defaultdict(list)
     for row in json.loads(result.stdout)["ranges"]:
-        robot = names.get(row["robot"], row["robot"].rpartition("/")[2])  # Without the role.
+        robot = names.get(row["robot"], log_reader.get_node_name(row["robot"]))
         if robot in NODES and not is_operator(robot):
             stream = Stream(robot, row["epoch"], row["direction"] == "up")
             for offset in range(row["count"]):
@@ -343,8 +363,8 @@ def load_history(plan: Plan) -> History:
         plan, groups[records.Offer], groups[records.SendResult],
         list(identify_commands(groups[records.Delivery], groups[records.Offer])),
         groups[records.Gap], groups[records.Outcome], groups[records.ConnectionEvent],
-        groups[records.LeaseEvent], groups[records.AccessCall], groups[records.LinkReport],
-        groups[records.DataPacket], groups[records.AppliedFault], groups[records.Discard],
-        groups[records.ProcessExit], groups[records.ClientKill],
+        groups[records.LeaseEvent], groups[records.AccessCall], groups[records.Grant],
+        groups[records.LinkReport], groups[records.DataPacket], groups[records.AppliedFault],
+        groups[records.Discard], groups[records.ProcessExit], groups[records.ClientKill],
         *log_reader.read_logs(Path("state")),
         min((shutdown.time for shutdown in groups[records.Shutdown]), default=math.inf))

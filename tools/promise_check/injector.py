@@ -29,6 +29,12 @@ def copy_live_file(source: str, destination: str) -> None:
         shutil.copystat(source, destination)
 
 
+def signal_group(process: "subprocess.Popen[bytes]", signal: Signals) -> None:
+    """Also reaches the child process of a page's application."""
+    if process.poll() is None:
+        os.killpg(process.pid, signal)
+
+
 class Injector:
     _endpoint: "subprocess.Popen[bytes]"
 
@@ -115,15 +121,16 @@ class Injector:
             self._endpoint = self._start_endpoint()
 
     def _pause_process(self, process: "subprocess.Popen[bytes]", end_time: float) -> None:
-        process.send_signal(Signals.SIGSTOP)
+        signal_group(process, Signals.SIGSTOP)
         self._wait_until(end_time)
-        process.send_signal(Signals.SIGCONT)
+        signal_group(process, Signals.SIGCONT)
 
     def _start_application(self) -> "subprocess.Popen[bytes]":
         self._application_launch_id = next(self._launch_ids)
         build_directory = self._builds.get_application_directory(
             self._node, next(self._application_start_counts))
         client_kind = "station" if self._node.is_long_lived() else "client"
+        client_kind = "page" if self._node.is_page else client_kind
         return self._start_child(client_kind if self._node.has_client else "channel",
                                  self._application_launch_id, build_directory)
 
@@ -188,8 +195,9 @@ class Injector:
 
     def _start_process(self, build_directory: Path, *command: str) -> "subprocess.Popen[bytes]":
         # A client, and an application that checks deadlines, must have the clock of its daemon.
-        shares_clock = (self._node.has_client or self._node.is_long_lived()
-                        or self._application_kind == ApplicationKind.EXEC)
+        shares_clock = not self._node.is_page and (
+            self._node.has_client or self._node.is_long_lived()
+            or self._application_kind == ApplicationKind.EXEC)
         offset_s = self._node.index * 1000 if shares_clock else self._generator.randrange(1_000_000)
         with open(f"{self._node.name}.stderr", "ab") as log:
             # The process inherits Python's ignored SIGXFSZ, so a write over the limit only fails.

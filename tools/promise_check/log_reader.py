@@ -55,6 +55,11 @@ class Logs(NamedTuple):
     command_entries: set[CommandEntry]
 
 
+def get_node_name(peer_name: str) -> str:
+    """A gateway logs ROLE/NAME for an operator, and ROLE/NAME#KEY for the holder of a grant."""
+    return peer_name.rpartition("/")[2].partition("#")[0]
+
+
 def read_integer(stream: io.BytesIO) -> int:
     """Read an unsigned LEB128 integer."""
     byte = stream.read(1)[0]
@@ -134,7 +139,7 @@ class SegmentReader:
     def _read_connection(self, stream: io.BytesIO) -> LoggedConnection:
         connection_id, epoch = read_integer(stream), read_integer(stream)
         key_prefix = int.from_bytes(stream.read(2 * KEY_SIZE)[:KEY_PREFIX_SIZE], "big")
-        peer = stream.read(read_integer(stream)).decode().rpartition("/")[2]  # Without the role.
+        peer = get_node_name(stream.read(read_integer(stream)).decode())
         _, _, is_gateway, *_ = SEGMENT_HEADER.unpack_from(self._content)
         robot = peer if is_gateway else self._node
         self.robots_by_key_prefix[key_prefix] = robot
@@ -144,7 +149,7 @@ class SegmentReader:
 def read_logs(state_root: Path) -> Logs:
     """Read the logs of each `state_root`/NODE or NODE.SUFFIX."""
     readers = [SegmentReader(path, directory.stem) for directory in state_root.iterdir()
-               for path in directory.glob("log/*.mlog")]
+               for path in directory.glob("**/log/*.mlog")]
     entries = {entry for reader in readers for entry in reader.read_entries()}
     robots = {key_prefix: robot for reader in readers
               for key_prefix, robot in reader.robots_by_key_prefix.items()}

@@ -16,7 +16,7 @@ HOST = "127.0.0.1"
 PATH_COUNT = 3
 LEASE_DURATION_S = 3.0
 LEASED_ROBOT = "leased"
-SWITCHED_ROBOTS = ("switched-0", "switched-1")
+SWITCHED_ROBOTS = ("switched-0", "switched-1", "switched-2")
 SUPERVISOR = "supervisor"
 STOPPED_OBSERVER = "observer-0"
 EXEMPT_CHANNEL = 1
@@ -124,6 +124,9 @@ class Node:
     permission: Permission = Permission.DEFAULT
     robot_argument: str = ""  # Of `mpdgram operator`.
     downlink_bits_per_second: float = math.inf  # Of each path.
+    has_grant: bool = False  # In place of a line in the operators file.
+    is_page: bool = False  # Its daemon is a console, and its client a page.
+    profile: str = ""  # Of a robot's daemon. Empty for the default.
 
     def is_long_lived(self) -> bool:
         """Return whether this is an operator daemon whose clients choose its robots."""
@@ -137,7 +140,7 @@ class Node:
         return self.is_daemon and not self.has_client
 
     def list_fault_kinds(self) -> list[FaultKind]:
-        is_applicable = {FaultKind.SLOW_READER: not self.has_udp_channels(),
+        is_applicable = {FaultKind.SLOW_READER: not self.has_udp_channels() and not self.is_page,
                          FaultKind.PAUSE_APPLICATION: self.is_daemon,
                          FaultKind.KILL_CLIENT: self.has_client,
                          FaultKind.REVOKE: self.is_daemon and self.role == Role.GATEWAY,
@@ -196,6 +199,10 @@ NODES = {node.name: node for node in (
          permission=Permission.OBSERVER),
     Node(26, "observer-1", Role.OPERATOR, True, 5, has_client=True,
          permission=Permission.OBSERVER, downlink_bits_per_second=150e3),
+    Node(27, SWITCHED_ROBOTS[2], Role.ROBOT, True, 20, has_client=True, is_drivable=True,
+         profile="low-latency"),
+    Node(28, "holder", Role.OPERATOR, True, 20, has_client=True, has_grant=True),
+    Node(29, "page", Role.OPERATOR, True, 20, has_client=True, has_grant=True, is_page=True),
 )}
 
 

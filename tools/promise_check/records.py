@@ -122,6 +122,19 @@ class AccessCall(NamedTuple):
     end_time: float
 
 
+class Grant(NamedTuple):
+    """`time` precedes the replacement of the holder's grant file."""
+
+    node: str
+    role: str
+    robots: list[str]
+    time: float
+    expiry_time: float
+
+    def permits(self, robot: str, is_driving: bool) -> bool:
+        return robot in self.robots and not (is_driving and self.role == "observer")
+
+
 class LinkReport(NamedTuple):
     """A LinkQuality event. `usable_paths` has the names of the active and standby paths."""
 
@@ -179,7 +192,7 @@ class Shutdown(NamedTuple):
 
 
 Record = (Offer | SendResult | Delivery | Gap | Outcome | ConnectionEvent | LeaseEvent
-          | AccessCall | LinkReport | DataPacket | AppliedFault
+          | AccessCall | Grant | LinkReport | DataPacket | AppliedFault
           | Discard | ProcessExit | ClientKill | Shutdown)
 
 

@@ -25,6 +25,7 @@ def print_counts(history: History) -> None:
         "faults": [fault.kind.lower() for fault in history.faults],
         "events": [event.kind for event in history.events],
         "calls": [call.action for call in history.access_calls if call.is_accepted],
+        "grants": [grant.role for grant in history.grants],
         "refusals": [result.refusal for result in history.send_results if result.refusal],
         "outcomes": [outcome.outcome for outcome in history.outcomes],
         "reconciled": list(history.resolutions.values()),
