@@ -50,7 +50,7 @@ Physics allows a failover in two and a half round trips, about 90 ms. The simula
 | Idle, waiting for packets | 2.5 | 1.8 |
 
 A gateway received 81,000 packets per second, and sent 47,000. At 2.0 µs to receive and open one, and 5.0 µs to seal and send one, which are the costs of a bare loop with batches, its limit is 0.4 core.
-The daemon took 1.73, and still 1.60 at half the rate. So it was busy with wake-ups, and needed less to do per worker.
+The daemon took 1.73, without the optional AES library, and still 1.60 at half the rate. So it was busy with wake-ups, and needed less to do per worker.
 
 | Run | On time, % | Worst 1% of robots | Driven: commands; video | Their longest command gap: median; worst, ms | Violations |
 | --- | --- | --- | --- | --- | --- |
@@ -106,3 +106,38 @@ The relay now states each robot's subscribers, and their legs count as that robo
 ## After the speed work
 
 The second series asks whether those fixes and the gateway's shared threads hold at full size, beside the first build on the same machines.
+It is b7ad6cc6 ("new") and dbe2d6d1 ("old"), both with the AES library. The machines were selected twice. Again every run is invalid, and each is a single one, so only large differences count.
+
+| Phase, ms | Limit: half; last | Build | Half | 90% | 99% | Last | Why the last ones were last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A datagram's latency | 31; 93 | New | 37 | | 78 | 137 | Queues in the tunnels |
+| A zone is killed | 191; 265 | New | 215 | 274 | 528 | 1,172 | The four slowest went to one gateway |
+| A zone is cut off | 191; 265 | New | 227 | 312 | 826 | 1,156 | All ten went to two gateways |
+| The same two at half the rate | | New | 230; 218 | 311; 292 | 604; 539 | 1,048; 2,999 | All 20 were on one host, which lost 63% of its processor time |
+| A region is cut off, at half the rate | 196; 341 | Old | 873 | 1,276 | 2,111 | 2,616 | All ten went to one gateway |
+| | | New | 422 | 1,001 | 1,479 | 1,779 | Nine went to two gateways |
+| All gateways return after 5 s | 121; 320 | New | 290 | 390 | 1,499 | 2,245 | All ten went to one gateway |
+
+| Run | On time, % | Worst 1% of robots | Driven: commands; video | Their longest command gap: median; worst, ms | Daemon, cores: user + system | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| No fault, old | 96.3 | 4.5 | 97.1; 93.8 | 68; 21,159 | 0.89 + 0.73 | 69 `silent_reset` |
+| No fault, new | 98.5 | 80.7 | 99.3; 97.4 | 61; 1,151 | 0.74 + 0.64 | None |
+| The same with 2 workers | 98.0 | 71.9 | 99.3; 97.9 | 60; 2,274 | 0.59 + 0.41 | None |
+| Zones, new | 95.9 | 68.5 | 98.1; 93.3 | 167; 2,833 | 0.69 + 0.62 | None |
+| Zones, half, new | 97.3 | 56.8 | 98.5; 97.8 | 67; 14,236 | 0.67 + 0.63 | None |
+| Region, half, old | 92.4 | 66.9 | 94.1; 86.6 | 810; 3,093 | 0.77 + 0.69 | None |
+| Region, half, new | 92.0 | 64.9 | 94.1; 81.6 | 559; 4,617 | 0.64 + 0.60 | None |
+| All gateways down, new | 74.1 | 62.6 | 73.4; 71.0 | 5,683; 7,109 | 0.71 + 0.64 | None |
+
+In the first row, a starved generator fell 15 s behind and exited. The example of its violations is one of that host's robots, at the run's end; we did not trace the others.
+With the new build, the median gateway's other cores were 2.7 for the tunnel, 0.02 for the disk, 0.4 for the hypervisor, and 3.1 idle.
+
+## What stands in the way
+
+- **The machines.** Where none happened to be starved, as in the first five seconds of the new build's region run, 99.8 to 99.9% was on time, which is the path loss. The full rate needs 82,000 packets per second of a tunnel
+  that queues from about 100,000, so a zone's loss leaves it no room. The targets of 0.2 points, 200 ms and 500 ms are therefore **not shown** on real machines. More gateways, each with less load, would show more.
+- **A gateway cannot see that queue,** so it discards nothing for the driven robots. In the worst 100 ms of the region's loss, the survivors' own takeovers were 3% on time, and their control 43%.
+  The robots know that all their paths are congested, and could state it.
+- **Loaded gateways seem far.** A returned zone rose to 125,000 packets per second while the others had 85,000 to 100,000, and runs with faults had 8,000 to 15,000 planned moves.
+  We suspect moves for distance, which ignore the balance, but did not trace them.
+- **The daemon takes 3.4 times its limit of 0.4 core,** and 2.5 times with two workers. It costs almost as much at half the rate, because every worker has driven robots, whose packets may not wait for a batch.
