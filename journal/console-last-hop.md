@@ -54,4 +54,10 @@ TCP's backoff turns an outage of 1.4 s into a silence of 3 s, which releases the
 
 ## Results
 
-RESULTS
+[The measurements](../docs/measurements.md#a-browser) have the table. In the same six runs:
+
+- Without loss, a page added 2.9 to 4.7 ms to the median frame, decoding included, and -0.1 to 0.9 ms to the median command.
+- At 1% loss, the 99th percentile of a command was 77 to 85 ms, against 46 to 51 ms natively, where 1% were lost instead.
+- A stall froze the picture for 545 to 635 ms, against 463 to 497 ms, because the dropped frames cost a keyframe. The bit rate stayed at 3.0 Mbit/s, against 2.1.
+- At 2 Mbit/s the encoder settled at 1.6 Mbit/s, as natively, and the longest freeze was 226 to 370 ms, against 88 to 119 ms. Its cause was not traced.
+- The 50 pages had one camera of 320x180 and 1.3 Mbit/s each, from one encoder. The console took 1.33 to 1.41 cores, 188 threads and 40 MB. With everything on three busy cores, 4% of the frames were shown, and none late.

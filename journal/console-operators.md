@@ -10,7 +10,7 @@ One console serves many people. Each needs their own rights and lease, and the o
 | --- | --- |
 | One operator for all pages, with rights that the console enforces | Gateways would have to trust the console with every robot, and an operator has one lease |
 | An `mpdgram operator` process for each page, and the console as its local client | 9 to 11 threads and 17 MB each, and the client's `receive` would be the receipt |
-| **The operator's service in the console, once per page, with the page as its only application port** | Chosen: 3 threads and 0.5 MB each |
+| **The operator's service in the console, once per page, with the page as its only application port** | Chosen: 3 threads and 0.4 MB each |
 
 The console draws an X25519 key for each WebSocket, and the page signs a delegation of its grant to it. That key is also the challenge, so no proof can be replayed, and the gateways verify the same signature.
 

@@ -82,7 +82,8 @@ def main() -> None:
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
     for name, seed, route in itertools.product(arguments.cases, seeds,
                                                arguments.route or ["native", "page"]):
-        if route == "native" and CASES[name].robot_count > 1:
+        # A frame's last bytes identify it at a native viewer, and concealment may replace those.
+        if route == "native" and (CASES[name].robot_count > 1 or CASES[name].sends_slices):
             continue
         create_namespace()
         with Run(build_directory / "mpdgram", CASES[name], arguments.duration_s, seed) as run:

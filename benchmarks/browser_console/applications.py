@@ -70,11 +70,10 @@ def run_cameras(stop: Connection, robots: list[Path], channels: list[int], size:
     return record_pipelines(stop, {channel: describe_camera(channel) for channel in channels})
 
 
-def run_native_viewer(stop: Connection, operator: Path, channels: list[int],
-                      conceals: bool) -> list[FrameRecord]:
+def run_native_viewer(stop: Connection, operator: Path, channels: list[int]) -> list[FrameRecord]:
     """It does not decode, unlike the page."""
     return record_pipelines(stop, {
-        channel: f'mpdgramsrc socket="{operator}" channel={channel} conceal={conceals} '
+        channel: f'mpdgramsrc socket="{operator}" channel={channel} '
                  "! fakesink name=probe async=false" for channel in channels})
 
 

@@ -138,7 +138,7 @@ class Run(BenchmarkGroup):
         operator.wait_for_log("acquired the lease")
         socket_path = self.directory / "alice"
         take_shown = self.start_application(applications.run_native_viewer, socket_path,
-                                            self.case.channels, self.case.sends_slices)
+                                            self.case.channels)
         take_times = self.start_application(applications.send_native_commands, socket_path)
         self.measure_daemon(operator, time.time() + WARM_UP_S)
         self.recording.sent_frames = take_frames()

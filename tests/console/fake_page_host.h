@@ -20,11 +20,13 @@ class FakePageHost : public PageHost, public api::ForwardingReceiver {
     SendOptions options;
   };
 
-  explicit FakePageHost(const Grant& grant = make_page_grant()) {
+  FakePageHost() {
+    // Signatures would take most of a fuzzer's time.
+    static const Grant grant = make_page_grant();
     trust_issuers({grant.issuer_key});
-    session.emplace(
-        *this, counters, kOperatorKey,
-        verify_first_message(rules, kOperatorKey, frame_record(make_proof(grant).dump())).value());
+    static const Authorization authorization =
+        verify_first_message(rules, kOperatorKey, frame_record(make_proof(grant).dump())).value();
+    session.emplace(*this, counters, kOperatorKey, authorization);
   }
 
   static Grant make_page_grant() {

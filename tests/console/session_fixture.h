@@ -17,8 +17,6 @@ using testing::SizeIs;
 /// A session, and a page behind a link of 30 ms RTT.
 class SessionTest : public testing::Test, public FakePageHost {
  protected:
-  explicit SessionTest(const Grant& grant = make_page_grant()) : FakePageHost(grant) {}
-
   void send_record(const Json& header, std::string_view payload = {}) {
     session->handle_message(frame_record(header.dump(), payload));
   }
