@@ -99,3 +99,32 @@ is the regression test. We did not repeat the starved run with 3,000 robots.
   did not match robots to machines.
 - With `economy` robots, the overloaded backhaul's queue has a p99 of 150 ms, with either threshold,
   and in `sim` too. The driven robots get 89 to 91% of their datagrams through, not all.
+
+## The figures of release 0.3.0
+
+With release 0.3.0, 3,000 robot processes, 40 of them driven, offered about 600,000 datagrams per second to 12 gateways, on 162 shared AMD EPYC virtual machines of 2 or 8 cores.
+These are single [runs](../docs/internals/fleet-runs.md#several-hosts) of `scenarios/fleet` with the seed 1901, in percent on time. None had a violation.
+An earlier ordinary day had 98.3%, because one gateway's machine lost two thirds of its processor time, and was replaced.
+
+| Scenario | Real | `sim` | Under the promise | Driven robots | Worst 1% of robots (`sim`) |
+| --- | --- | --- | --- | --- | --- |
+| `ordinary-day`: the modem model | 99.86 | 99.89 | Does not apply | 99.86 | 99.3 (99.7) |
+| `carrier-outage`: 800 robots fail over onto one backhaul | 99.64 | 99.78 | 99.67 | 99.69 | 94.8 (99.6) |
+| `delay-jump`: 30 to 400 ms on one path of every robot | 99.11 | 99.72 | 99.24 | 99.56 | 92.1 (99.5) |
+| `path-churn`: 5% loss, so at most 95 | 94.62 | 94.91 | Does not apply | 94.83 | 88.0 (94.2) |
+| `rolling-restart` | 99.20 | 99.80 | 99.78 | 99.31 | 92.0 (99.7) |
+| `external-faults`: gateway machines killed, paused, partitioned and losing power | 99.45 | 99.72 | 99.56 | 99.64 | 95.8 (99.2) |
+
+Most misses beyond the simulator's are refusals on a few gateways, whose user-space tunnels sometimes lost capacity for some tenths of a second.
+
+On 52 virtual machines, [900 robot daemons](../docs/internals/fleet-runs.md#a-fleet-of-daemons) of 0.3.0 ran `scenarios/fleet/daemon-spread.toml` three times, with round trips of 30 to 85 ms.
+About 160 moved at each fault. Cells: median, worst.
+
+| Robots | Killed, paused or without power (9 faults) | Partitioned (3 faults) |
+| --- | --- | --- |
+| Driven: longest time without a command | 146, 222 ms | 206, 371 ms |
+| Driven: longest time without video at the operator | 151, 205 ms | 215, 443 ms |
+| Not driven: longest time without a delivery | 219, 505 ms | 210, 367 ms |
+| Not driven: datagrams lost | 28, 92 | 27, 59 |
+
+With a single surviving gateway, commands stopped for up to 479 ms.

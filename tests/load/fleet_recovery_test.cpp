@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
+#include "known_issues/expected_failure.h"
 #include "lab/checker/report.h"
 #include "lab/scenario/loader.h"
 #include "lab/simulator/simulator.h"
@@ -36,6 +37,17 @@ TEST(FleetRecoveryTest, RobotsLeaveGatewaysWhoseIngressIsCongested) {
   EXPECT_GT(report["timeline"][40]["refused"], 0);
   EXPECT_GE(report["on_time_ratio"], 0.99);
   EXPECT_LE(report["gateway_load_imbalance"], 1.3);
+}
+
+TEST(FleetRecoveryTest, SurvivorsWithIngressLimitKeepTheirOwnRobotsOnTime) {
+  auto report = simulate_three_gateways(R"(
+    duration_s = 6
+    gateway_ingress_pps = 4500
+    event = [{at_s = 4, gateway = 0, action = "kill"}])");
+  ASSERT_GE(report["events"][0]["on_time_ratio"], 0.9);
+  const double ratio = report["bystanders"]["worst_100ms_on_time_ratio"]["other"];
+  expect_known_issue("A failover overloads a packet limit before a gateway", ratio >= 0.99,
+                     fmt::format("{:.3f} of the worst 100 ms is on time", ratio));
 }
 
 TEST(FleetRecoveryTest, ObserversDoNotKeepRobotsMoving) {
