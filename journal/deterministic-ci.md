@@ -52,3 +52,10 @@ at 8.513 s, at once when it ran again. The product was right. The supervisor rec
 
 Every run now records such pauses. The supervisor measures from its previous wakeup and not only its wait, because a pause can also begin between two waits. It leaves out only the
 time in which it starts processes or applies faults. A higher limit, or no violations in an invalid run, would also have hidden a real fault.
+
+## An alert that did not fire
+
+Under ASan, `MpdgramSharedBottleneck` once did not fire within 30 s. The test runs the rules 20 times faster, so the alert needs flags for 15 s of those. The test's Prometheus data showed no flagged path for 21 s.
+Two bulk flows had started before a restart of both gateways. Only changes of a queue prove that it is shared, so a connection that misses the flows' slow start must wait for one of their losses.
+In 20 simulated seeds for each of eight start times, half of the paths were flagged within 1 s if the connections preceded the flows, and otherwise after 1 to 27 s, with one run beyond 30 s. The figures were the same before
+the recent speed work. Such a delay matters little to the real rule, which waits 5 minutes. The test now starts the flows after the restart, and asserts the same.

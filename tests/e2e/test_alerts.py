@@ -241,11 +241,12 @@ def test_each_alert_fires_for_its_fault_and_none_in_a_rolling_restart(site, moni
 
         with site.expect_alerts(GatewayListBehind=selectors[0], GatewayListConflict=selectors[1],
                                 SharedBottleneck="", ReloadFailed=""):
-            site.carriers["lte-a"].send_signal(signal.SIGUSR1)
             site.write_gateway_list(0, 1)
             site.write_gateway_list(1, 3, authority=site.gateways_only_authority)
             for gateway in site.gateways:
                 site.restart_gateway(gateway)
+            # A connection that starts in a standing queue is flagged only once that queue changes.
+            site.carriers["lte-a"].send_signal(signal.SIGUSR1)
             fleet.operators_path.write_text("alice has no key\n")
             site.wait_for_query('mpdgram_service_working{service="channel_1"} == 1')
             busiest = site.wait_for_query("topk(1, count by (instance) (mpdgram_robot_health))")
