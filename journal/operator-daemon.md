@@ -17,8 +17,17 @@ An idle connection is a robot's connection with a longer keepalive interval, and
 the worker's wake-up for each keepalive. The duplicate detector takes a silence of several keepalives for a dead process, so its
 limit grew to 3 s for operators.
 
-The target of 0.1 core per 1,000 operators was missed on a host with a load average of 160: 0.127, at 1.26 packets per second and operator.
-A quarter of that is the kernel's task switches. A keepalive per 2 s, with fewer probes after each request, gave 0.126 there, and was not kept.
+1,000 operators first cost 0.127 to 0.135 core, against a target of 0.1. A keepalive per 2 s gave 0.126, and was not kept. CPU time on a busy host hid the cause, but the gateway's context switches showed it:
+half of its wake-ups were timers. Each row adds to the one before, with three workers, in one run.
+
+| Change | Wake-ups/s | Cores |
+| --- | --- | --- |
+| None | 2,126 | 0.130 |
+| The gateway's probe goes with the answer to a keepalive, and a parked request starts no frequent probes | 2,023 | 0.119 |
+| The rebalancer takes no turns for operators | 2,004 | 0.113 |
+| A quiet connection's maintenance runs when its keepalive arrives, and its timer is 1.5 s later | 1,089 | 0.054 |
+
+The host's load average fell from about 90 to 50 before the last row, which explains part of its CPU time. Rarer probes were not tried: the age bound grows by 0.5 ms for each second without one.
 
 The links share sockets, one log and one series of send identifiers. A link without a session waits in a timer queue: while
 each input visited all such links, 1,022 unanswered gateways cost the operator 0.8 of a core, and now 0.2. Each link has a table of all gateways, which takes 200 MB for 1,000.

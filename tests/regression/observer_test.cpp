@@ -66,5 +66,18 @@ TEST(ObserverTest, OperatorSwitchesBetweenObservedRobots) {
   EXPECT_EQ(report.get_number("/takeovers/last_second/on_time_ratio"), 1);
 }
 
+TEST(ObserverTest, GatewayAnswersIdleOperatorAndRarelySendsMore) {
+  const auto count_packets = [](int gateway_count) {
+    return simulate_parts({fmt::format("gateways = {}", gateway_count), R"(duration_s = 64
+warmup_s = 4
+path = [{name = "lte", delay_ms = 20}]
+operator = [{name = "observer", observer = true, delay_ms = 15}]
+traffic = [{peer = "operator", rate_pps = 1}])"})
+        .get_number("/packets/down");
+  };
+  // Ten more gateways for 60 s, of whose packets 400 answer the keepalives.
+  EXPECT_LT(count_packets(12) - count_packets(2), 600);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

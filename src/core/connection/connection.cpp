@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds{200};
 /// Its limit on a gateway with many connections, for one that sends nothing.
 constexpr Duration kMaxQuietMaintenanceInterval = std::chrono::seconds{1};
+/// An idle operator's keepalive arrives within this time, and saves that timer's wake-up.
+constexpr Duration kOperatorMaintenanceSlack = std::chrono::milliseconds{1500};
 /// Longer than the robot's attempt to join, after which a subflow in RESPOND cannot open.
 constexpr Duration kRespondTimeout = std::chrono::seconds{5};
 
@@ -54,6 +56,7 @@ Connection::Connection(TimePoint now, const ConnectionConfig& config,
       last_transfer_receive_time_(now),
       last_control_reply_time_(now),
       control_deadline_(now),
+      control_timeout_(now),
       state_(now, config, secret, context, random),
       context_(context) {
   Path& path = adopt_first_subflow(now, state_, first);
@@ -90,6 +93,8 @@ Connection::Connection(TimePoint now, const ConnectionConfig& config,
   control_deadline_ =
       now + (is_quiet ? context_.scale_period(kMaintenanceInterval, kMaxQuietMaintenanceInterval)
                       : kMaintenanceInterval);
+  const bool has_slack = is_quiet && state_.config.transfer.is_relay_leg;
+  control_timeout_ = control_deadline_ + (has_slack ? kOperatorMaintenanceSlack : Duration{});
 }
 
 [[gnu::noinline]] std::optional<Transmit> Connection::poll_control_plane(
@@ -100,8 +105,9 @@ Connection::Connection(TimePoint now, const ConnectionConfig& config,
   auto transmit = poll_control_packet(now, state_, buffer);
   if (!transmit) {
     has_control_output_ = false;
-    control_deadline_ = std::min(
-        {control_deadline_, state_.close_deadline, get_control_packet_timeout(now, state_)});
+    control_timeout_ = std::min(
+        {control_timeout_, state_.close_deadline, get_control_packet_timeout(now, state_)});
+    control_deadline_ = std::min(control_deadline_, control_timeout_);
   }
   return transmit;
 }

@@ -52,7 +52,7 @@ class Connection {
     if (state_.reset_reason) [[unlikely]] {
       return is_closed() ? kNever : control_deadline_;
     }
-    return std::min(std::min(control_deadline_, get_liveness_deadline()),
+    return std::min(std::min(control_timeout_, get_liveness_deadline()),
                     state_.transfer.get_next_timeout());
   }
   /// Returns false after an input that the control plane has handled, until its output is polled.
@@ -249,6 +249,7 @@ class Connection {
   /// The per-packet functions do control-plane work only if one of these two says so.
   TimePoint control_deadline_;
   bool has_control_output_ = true;
+  TimePoint control_timeout_;  ///< When a timer does that work. Not before `control_deadline_`.
   /// The largest payload that was offered since the latest run_control_plane.
   std::size_t max_offered_size_ = 0;
   ConnectionState state_;

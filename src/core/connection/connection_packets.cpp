@@ -152,7 +152,7 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
     last_control_reply_time_ = now;
   }
   // Path management may destroy `path`, so it runs when the outputs are polled.
-  control_deadline_ = now;
+  control_deadline_ = control_timeout_ = now;
   report_path_table();
   return is_valid;
 }

@@ -85,6 +85,10 @@ void Prober::handle_path_closed(TimePoint now) {
       report_time != kNever && !idle_interval) {
     probe_time = std::max(probe_time, report_time);
   }
+  // The answer to an idle operator's last keepalive before that time is the probe.
+  if (context_.config.is_relay_leg && !idle_interval && path.is_feedback_due) {
+    probe_time -= kKeepaliveInterval + kOperatorKeepaliveDelay;
+  }
   const Duration min_interval = std::clamp(idle_interval.value_or(0s) / kSparseRetryDivisor,
                                            kMinRetryInterval, kMaxSparseRetryInterval);
   if (const TimePoint deadline = path.get_liveness().get_unresponsive_time(); deadline != kNever) {
@@ -149,7 +153,9 @@ bool Prober::depends_on_data_arrivals(TimePoint now) const {
 
 Duration Prober::get_regular_interval(TimePoint now, const path::Path& path,
                                       std::optional<Duration> idle_interval) const {
-  if (path.is_disabled() || (path.properties.is_metered && !idle_interval)) {
+  // A gateway that sends an operator nothing gets only that operator's parked requests.
+  if (path.is_disabled() ||
+      ((path.properties.is_metered || context_.config.is_relay_leg) && !idle_interval)) {
     return kIdleInterval;
   }
   if (!idle_interval) {

@@ -170,9 +170,14 @@ void Rebalancer::offer_evacuation(TimePoint now) {
 }
 
 void Rebalancer::take_turn(TimePoint now) {
+  // Operators get no offers, and a turn skips up to a slice of them.
+  const std::size_t live_count = sessions_.get_live_count();
+  const std::size_t operator_count = std::min(sampler_.get_operator_count(), live_count - 1);
+  const std::size_t turn_count =
+      live_count - operator_count + operator_count / endpoint::SessionTable::kSliceSize;
   const Duration turn_interval =
       (load_.should_shed_load() ? kSheddingSweepDuration : kSweepDuration) /
-      static_cast<Duration::rep>(sessions_.get_live_count());
+      static_cast<Duration::rep>(turn_count);
   turn_time_ = now + turn_interval;
   if (const auto load = static_cast<double>(monitors_.load.load());
       previous_robot_count_ != sampler_.get_robot_count() ||

@@ -58,7 +58,9 @@ void TrafficSampler::measure_session(endpoint::Session& session, bool measures_l
                         {monitors_.losses[0].get_decay(), monitors_.losses[1].get_decay()},
                         measures_loss);
   totals_.load += get_load(session);
-  if (!session.is_operator()) {
+  if (session.is_operator()) {
+    ++totals_.operator_count;
+  } else {
     ++totals_.robot_count;
     for (std::size_t index = 0; index < totals_.losses.size(); ++index) {
       monitors_.losses.at(index).add_robot(meter.get_directions().at(index),

@@ -29,11 +29,13 @@ class TrafficSampler {
   /// Returns the factor by which the expected robots will raise this worker's load.
   [[nodiscard]] double get_expected_growth() const;
   [[nodiscard]] std::size_t get_robot_count() const { return published_.robot_count; }
+  [[nodiscard]] std::size_t get_operator_count() const { return published_.operator_count; }
 
  private:
   struct Totals {
     std::int64_t load = 0;
     std::size_t robot_count = 0;
+    std::size_t operator_count = 0;
     std::array<LossMonitor::Sums, 2> losses{};
   };
   struct Arrival {
