@@ -84,7 +84,7 @@ std::string describe_drops(Direction direction, MissCause cause, std::uint32_t c
                      describe_miss_cause(direction, cause, base_age));
 }
 
-void HealthReporter::update_health(TimePoint now, const TakeoverHealth& health) {
+void HealthReporter::update_health(TimePoint now, const TakeoverHealth& health, bool has_lease) {
   for (const Direction direction : kDirections) {
     const DirectionHealth& previous = health_.get_direction(direction);
     const DirectionHealth& latest = health.get_direction(direction);
@@ -93,8 +93,8 @@ void HealthReporter::update_health(TimePoint now, const TakeoverHealth& health) 
     if (latest.miss_percent > 0 && is_new_fault) {
       host_.log_message(LogLevel::warning, "{}: {}", robot_name_,
                         describe_direction(direction, health));
-    } else if (latest.miss_percent == 0 && previous.miss_percent > 0) {
-      host_.log_message(LogLevel::info, "{}: the {} arrive again", robot_name_,
+    } else if (latest.miss_percent == 0 && previous.miss_percent > 0 && has_lease) {
+      host_.log_message(LogLevel::info, "{}: the {} are no longer missed", robot_name_,
                         get_traffic_name(direction));
     }
   }

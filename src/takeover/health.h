@@ -90,7 +90,8 @@ class HealthReporter {
   HealthReporter(Host& host, std::string robot_name)
       : host_(host), robot_name_(std::move(robot_name)) {}
 
-  void update_health(TimePoint now, const TakeoverHealth& health);
+  /// Without the lease nothing counts as missed, so the end of the misses is no recovery.
+  void update_health(TimePoint now, const TakeoverHealth& health, bool has_lease = true);
   /// Forgets the health of a takeover that has ended.
   void clear_health() { health_ = {}; }
   /// Records evidence that two running robots have one key.

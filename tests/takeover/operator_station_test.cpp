@@ -176,6 +176,37 @@ TEST_F(OperatorStationTest, OnlyGatewayAndStandbyOfRobotGetItsSteadyRequests) {
   }
 }
 
+class RecoveryLogTest : public OperatorStationTest {
+ protected:
+  RecoveryLogTest() {
+    drive_robot(kFirst);
+    run_ticks(10, 10);
+    EXPECT_THAT(host.log, testing::HasSubstr("of the commands did not arrive"));
+  }
+
+  /// The robot confirms the lease before each tick, and has missed `missed_count` commands.
+  void run_ticks(int tick_count, std::uint32_t missed_count) {
+    LeaseStatus status{.session = get_session(kFirst), .remaining_time = 3s, .operator_name = "a"};
+    status.missed_command_count = missed_count;
+    for (int index = 0; index < tick_count; ++index) {
+      receive_status(kFirst, status);
+      run_tick();
+    }
+  }
+};
+
+TEST_F(RecoveryLogTest, EndOfMissesIsLogged) {
+  run_ticks(60, 10);
+  EXPECT_THAT(host.log, testing::HasSubstr("the commands are no longer missed"));
+}
+
+TEST_F(RecoveryLogTest, LostLeaseIsNoRecovery) {
+  for (int index = 0; index < 100; ++index) {
+    run_tick();
+  }
+  EXPECT_THAT(host.log, testing::Not(testing::HasSubstr("no longer missed")));
+}
+
 TEST_F(OperatorStationTest, ParkedRequestIsRepeatedBeforeItExpires) {
   observe_robot(kFirst);
   take_requests(kFirst);

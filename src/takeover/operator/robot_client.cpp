@@ -479,7 +479,7 @@ void RobotClient::update_health(TimePoint now) {
       now - kDistanceTimeout > last_arrival_time_ ? kMaxLifetime : 2 * health.base_age);
   health = find_takeover() != nullptr ? health : TakeoverHealth{};
   health.has_duplicate = selector_.has_duplicate(now);
-  reporter_.update_health(now, health);
+  reporter_.update_health(now, health, is_holder());
   if (find_takeover() != nullptr && robot_link_ != nullptr) {
     context_.endpoint.set_relay_delay(
         std::max(monitor_.get_command_age() - robot_link_->get_status().rtt, Duration{}));
