@@ -143,18 +143,7 @@ and a whole frame is complete at the same time either way. Its work is bounded: 
 
 ### What remains
 
-**The goal of 10,000 clean seeds is missed.** `search --observers` from seed 7,000,000 has no safety violation in 10,000, but 3 of its 1,250 rolling restarts report a loss.
-About 1 in 300 random rolling restarts still reports a loss or a needless refusal. It did before streams too: 7 of the 8 failures in the first 10,000 seeds were identical on main, and most have no operator.
-The traced ones are of a connection's first seconds, when it knows less than the old one did:
-
-| Seed | Cause | Attempt |
-| --- | --- | --- |
-| 1,002,960 | The legs leave about 15 ms, and two frames are late on the new connection | Forwarding without collecting: 95 lost in 10 seeds before, 75 after |
-| 3,001,976 | 114 ms RTT and 10 ms of jitter. The new connection refuses queued datagrams as `paths_too_slow` | None. Presumably its age bound has not yet seen the least reverse delay |
-| 7,000,016 and 7,003,632 | No driver. With over 100 ms RTT and 6 to 17 ms of jitter, datagrams are late beside messages about 1 s after the move | None. Not traced further |
-| 7,008,752 | With 25 ms of jitter on both paths, a message is lost as the robot moves | None. Not traced further. Without its observers, the draws differ and it passes |
-| 1,006,656 | With 21 ms of jitter, the new connection refuses a small datagram behind a message | None. It passes since other changes shifted its draws |
-| 1,001,632 | The new gateway's first datagram took 20 ms longer than planned, and forced the switch 1 ms early | The release margin is 10 ms instead of 15. It passes |
+**The goal of 10,000 clean seeds is missed.** [move-losses.md](move-losses.md) has the causes that were fixed since, and the rest.
 
 If the last command through the old gateway was lost, those through the new one waited until 10 ms before their deadline: a gap of 140 to 158 ms in 4 of 180 moves at 2% loss, as a model that
 simulated zones found. The wait now ends with `Handover::switch_downlink`, after which the old connection delivers nothing, so no slow predecessor is given up. With 40 driven robots and 5% loss

@@ -27,6 +27,8 @@ The checker blames a move if a flow has no other miss nearby, so rare misses sho
 Seeds 16, 7,000,016, 7,003,632 and 7,008,752 of `--observers` pass, and so do 3,000,852, 3,001,976, 5,800,104, 74,001,732 and 74,002,176 of `--operators`.
 The fleet's targets and the population's check are met as before. Of the new unit tests, only the two `LifetimeMixTest` scenarios were also run without their fixes. The others' evidence is the corpus.
 
+Earlier, seed 1,001,632 failed because the new gateway's first datagram took 20 ms longer than planned, and forced the switch 1 ms early. The release margin is 10 ms instead of 15 since.
+
 ## What failed
 
 - **Other rules for a short pause.** Reducing the train's position in proportion to the pause left 18 of 440, and the rate was unstable in the unit test. A quarter of the jitter's range left 11.
@@ -35,7 +37,22 @@ The fleet's targets and the population's check are met as before. Of the new uni
 
 ## What remains
 
+**The goal is missed.** Of 10,000 new seeds, 1 fails with `--observers` (from 8,500,000; 3 did in an earlier series) and 3 with `--operators` (from 8,600,000). That is 4 of 3,750 rolling restarts,
+and the series before the fixes had 16 of 12,000, so the overall rate has not measurably fallen. None has a safety violation. All four, seeds 8,505,304, 8,602,104, 8,602,604 and 8,607,836, have long messages on
+legs that leave little time, and fail again in 0 to 3 of 30 seeds of the simulator. Two were traced: a frame is late by under 2 ms, and the gateway refuses one behind a backlog of 11 ms.
+
 | Kind | Cause | Attempt |
 | --- | --- | --- |
-| Seed 1,002,960 | The legs leave under 20 ms, and a frame waits behind the packets of a message that are already on the link | The frame's budget above, and forwarding without collecting, lower the rate but do not end it. A smaller queue would stall the message |
+| Seed 1,002,960 | The legs leave under 20 ms, and a frame waits behind the packets of a message that are already on the link | The frame's budget above does not end it. Forwarding without collecting: 95 lost in 10 seeds before, 75 after |
 | A message on two paths | A rarely used path's rate is too high, so a later datagram on the other path overtakes the message's end by more than the receiver waits | The larger margin above, without a gain |
+
+## The relay's known issues of release 0.4.0
+
+| Issue | Today |
+| --- | --- |
+| An interrupted frame reaches the operator in part | Gone with [streams](end-to-end-streams.md): the receiver holds a batch until its end, and a dropped part takes the rest with it |
+| Long messages make relayed datagrams late on distant legs | Open. It is the first kind above, with those attempts |
+| A datagram can be lost shortly after a planned move | Open, as above |
+| An outcome can come late | [Fixed](bugs/N-expired-batch-waits-behind-sparse-ones.md) |
+| A lease can return slowly | [Fixed](bugs/A18-first-datagram-after-outage-waits.md) |
+| Heavy uplink loss interrupts commands | Fixed with streams: at 15% loss, 8 of 10 seeds lost commands before, and none after |
