@@ -1,6 +1,6 @@
 # Gateway CPU: ticks, the kernel's send path, cache misses and overload
 
-This is the work for 0.1.0. [Cost per datagram](datagram-cost.md) continues it with the rebuilt sender.
+This is the work for 0.1.0. [Cost per datagram](datagram-cost.md) continues it with the rebuilt sender, and [shared threads](shared-threads.md) changes the ticks.
 
 The aim was 1.3 times the CPU of a bare receive, AEAD and send loop, with under 2 ms of added latency
 at p99. The median ratio is 1.43 with the default profile and 1.5 to 1.7 with `economy`, so that aim
