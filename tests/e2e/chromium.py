@@ -17,7 +17,8 @@ FLAGS = [
     "--remote-debugging-pipe", "--window-size=1280,800", "--disable-background-networking",
     "--disable-component-update", "--disable-default-apps", "--disable-domain-reliability",
     "--disable-extensions", "--disable-sync", "--disable-breakpad", "--no-pings",
-    "--no-proxy-server", "--disable-features=MediaRouter,OptimizationHints",
+    "--ignore-certificate-errors", "--no-proxy-server",
+    "--disable-features=MediaRouter,OptimizationHints",
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
 ]
 

@@ -6,8 +6,10 @@ import json
 import socket
 import ssl
 import struct
+import subprocess
 import threading
 import time
+from pathlib import Path
 from typing import Any
 
 from cryptography.hazmat.primitives import serialization
@@ -36,6 +38,15 @@ def decode_records(message: bytes) -> list[Record]:
         records.append({**json.loads(header), "payload": rest[:payload_size]})
         message = rest[payload_size:]
     return records
+
+
+def create_certificate(directory: Path) -> ssl.SSLContext:
+    """Writes tls.pem and tls.key. Chromium accepts no certificate with an Ed25519 key."""
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
+                    "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=test", "-addext",
+                    "subjectAltName=IP:127.0.0.1", "-keyout", "tls.key", "-out", "tls.pem"],
+                   cwd=directory, check=True, capture_output=True)
+    return ssl.create_default_context(cafile=directory / "tls.pem")
 
 
 class Page(contextlib.AbstractContextManager):

@@ -14,6 +14,7 @@ from typing import Any
 import pytest
 
 from chromium import Chromium, Tab
+from console_pages import create_certificate
 from daemons import Fleet, wait_until
 from grants import Issuer
 from local_clients import LIBRARY, ClientGroup
@@ -32,7 +33,7 @@ class Site:
     """Two gateways, a console, and the robot r1 with a camera and a client for its commands."""
 
     def __init__(self, fleet: Fleet, clients: ClientGroup, browser: Chromium,
-                 path_settings: str = "") -> None:
+                 path_settings: str = "", uses_tls: bool = False) -> None:
         self.fleet, self.clients, self.browser = fleet, clients, browser
         self.issuer = Issuer()
         issuers_path = fleet.directory / "issuers.txt"
@@ -49,13 +50,18 @@ class Site:
             "camera", "gst-launch-1.0", f"--gst-plugin-path={PLUGIN_DIRECTORY}", *CAMERA.split(),
             f"socket={self.robot.state_directory}")
         address = fleet.allocate_address(socket.SOCK_STREAM)
+        tls_arguments = []
+        if uses_tls:
+            create_certificate(fleet.directory)
+            tls_arguments = [f"--certificate={fleet.directory}/tls.pem",
+                             f"--certificate-key={fleet.directory}/tls.key"]
         self.console = fleet.start_process(
             "console", fleet.binary, "console", f"--listen={address}", f"--issuers={issuers_path}",
             f"--robots={fleet.robots_path}", f"--state-dir={fleet.directory / 'console'}",
-            "--workers=1", "--timeout-s=60",
+            "--workers=1", "--timeout-s=60", *tls_arguments,
             *(f"--gateway={item.contact}" for item in self.gateways))
         self.console.wait_for_log("started")
-        self.url = f"http://{address}/"
+        self.url = f"{'https' if uses_tls else 'http'}://{address}/"
         self.tab = browser.open_tab(self.url)
 
     def paste_grant(self, **claims: Any) -> None:
@@ -248,6 +254,42 @@ def test_observer_sees_mark_on_concealed_picture_and_cannot_take_over(
     site.paste_grant(role="observer")
     site.tab.wait_for_text(".concealed-mark", "CONCEALED")
     assert site.tab.read_property(".takeover-button") is None
+
+
+def test_wall_pages_through_fleet_in_numeric_order_and_drives_over_tls(
+        fleet: Fleet, clients: ClientGroup, browser: Chromium) -> None:
+    for number in range(2, 26):
+        fleet.authorize_robot(f"r{number}")
+    site = Site(fleet, clients, browser, uses_tls=True)
+    tab = site.tab
+    site.paste_grant()
+
+    def check_wall(first_number: int, last_number: int) -> None:
+        tab.wait_for_text(".robot-count", f"{first_number}–{last_number} of 25")
+        assert tab.evaluate_script(
+            "[...document.querySelectorAll('.tile')].map((tile) => tile.dataset.robot)"
+        ) == [f"r{number}" for number in range(first_number, last_number + 1)]
+        assert tab.read_property(".previous-button", "disabled") == (first_number == 1)
+        assert tab.read_property(".next-button", "disabled") == (last_number == 25)
+
+    check_wall(1, 12)
+    for button, numbers in [("next", (13, 24)), ("next", (25, 25)), ("previous", (13, 24)),
+                            ("previous", (1, 12))]:
+        tab.click_element(f".{button}-button")
+        check_wall(*numbers)
+    site.take_over_robot()
+    site.drive_with_key("KeyW", throttle=1)
+
+
+def test_banner_warns_while_the_robot_does_not_read_the_commands(
+        fleet: Fleet, clients: ClientGroup, browser: Chromium) -> None:
+    site = Site(fleet, clients, browser)
+    site.paste_grant()
+    site.take_over_robot()
+    site.tab.wait_for_text(".banner[data-level=bad]", "confirms only 0% of your commands")
+    assert site.tab.read_property(".is-driving") is None
+    clients.wait_until(lambda: site.tab.read_property(".is-driving .banner[data-level=good]"),
+                       "the warning ends")
 
 
 def read_picture(tab: Tab) -> list[int]:

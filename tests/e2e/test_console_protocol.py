@@ -5,13 +5,11 @@ import itertools
 import json
 import signal
 import ssl
-import subprocess
 from collections.abc import Iterator, Sequence
-from pathlib import Path
 
 import pytest
 
-from console_pages import Console, Page, encode_record
+from console_pages import Console, Page, create_certificate, encode_record
 from daemons import Fleet, wait_until
 from grants import Issuer, replace_file
 from local_clients import ClientGroup, mpdgram
@@ -238,13 +236,6 @@ def test_every_worker_keeps_the_gateways_that_one_page_has_learned(
     site.gateway.stop(signal.SIGKILL)
     site.console.open_page("bob")  # It is the first page of the second worker.
     successor.wait_for_log("operator/bob")
-
-
-def create_certificate(directory: Path) -> ssl.SSLContext:
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test",
-                    "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", "tls.key", "-out",
-                    "tls.pem"], cwd=directory, check=True, capture_output=True)
-    return ssl.create_default_context(cafile=directory / "tls.pem")
 
 
 def test_tls_reloads_its_certificate_and_a_full_console_says_so(

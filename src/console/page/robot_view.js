@@ -15,6 +15,8 @@ import { getPathLevel } from "./robot_feed.js";
 /** @import {RobotFeed} from "./robot_feed.js" */
 
 const MIN_GOOD_DELIVERY_RATIO = 0.9;
+/** Below it, the banner warns: a live picture does not show that the commands arrive. */
+const MIN_USABLE_DELIVERY_RATIO = 0.5;
 
 /** One robot with all of its cameras, as an observer or as its driver sees it. */
 export class RobotView {
@@ -53,7 +55,8 @@ export class RobotView {
   update() {
     const { text, level } = this.#describeState();
     setText(this.element, ".banner", text, level);
-    this.element.classList.toggle("is-driving", this.#commands.getPauseCause() === "");
+    const isDriving = level !== "bad" && this.#commands.getPauseCause() === "";
+    this.element.classList.toggle("is-driving", isDriving);
     this.#feed.updateTakeoverButton(findElement(this.element, ".takeover-button"));
     findElement(this.element, ".release-button").hidden = !this.#feed.isLeaseRequested;
     this.#updateLinks();
@@ -110,9 +113,14 @@ export class RobotView {
     if (pauseCause !== "") {
       return { text: `Commands have stopped: ${pauseCause}`, level: "bad" };
     }
-    return this.#commands.isArmed
-      ? { text: "You are driving", level: "good" }
-      : { text: "Let go of the controls to continue", level: "warning" };
+    if (!this.#commands.isArmed) {
+      return { text: "Let go of the controls to continue", level: "warning" };
+    }
+    const ratio = this.#commands.getDeliveryRatio() ?? 1;
+    const warning = `the robot confirms only ${Math.floor(100 * ratio)}% of your commands`;
+    return ratio < MIN_USABLE_DELIVERY_RATIO
+      ? { text: `You are driving, but ${warning}`, level: "bad" }
+      : { text: "You are driving", level: "good" };
   }
 
   #updateLinks() {

@@ -8,6 +8,8 @@ import { getPathLevel } from "./robot_feed.js";
 const MAX_TILE_COUNT = 12;
 /** Of Connection.robotNames. */
 const MAX_LISTED_COUNT = 1000;
+/** It puts robot-2 before robot-10. */
+const NAME_COLLATOR = new Intl.Collator("en", { numeric: true });
 
 /**
  * @typedef {object} WallActions
@@ -48,7 +50,8 @@ export class WallView {
 
   update() {
     const allNames = this.#listNames();
-    this.#firstIndex = this.#firstIndex < allNames.length ? this.#firstIndex : 0;
+    const lastScreenIndex = Math.max(Math.ceil(allNames.length / MAX_TILE_COUNT) - 1, 0);
+    this.#firstIndex = Math.min(this.#firstIndex, lastScreenIndex * MAX_TILE_COUNT);
     const names = allNames.slice(this.#firstIndex, this.#firstIndex + MAX_TILE_COUNT);
     const feeds = this.#actions.selectFeeds(names);
     if (
@@ -65,8 +68,12 @@ export class WallView {
     const isCapped = this.#connection.robotNames.length >= MAX_LISTED_COUNT;
     const remark = isCapped ? " listed. Enter a whole name for any other" : "";
     setText(this.element, ".robot-count", `${range}${allNames.length} ${noun}${remark}`);
-    findElement(this.element, ".previous-button").hidden = !isPartial;
-    findElement(this.element, ".next-button").hidden = !isPartial;
+    for (const [selector, disabled] of Object.entries({
+      ".previous-button": this.#firstIndex === 0,
+      ".next-button": this.#firstIndex + names.length === allNames.length,
+    })) {
+      Object.assign(findElement(this.element, selector), { hidden: !isPartial, disabled });
+    }
     findElement(this.element, ".empty-wall").hidden = names.length > 0;
     this.#tiles.forEach(({ feed, element }) => updateTile(feed, element));
   }
@@ -77,7 +84,9 @@ export class WallView {
 
   #listNames() {
     const text = this.#filter.value.trim().toLowerCase();
-    return this.#connection.robotNames.filter((name) => name.toLowerCase().includes(text));
+    return this.#connection.robotNames
+      .filter((name) => name.toLowerCase().includes(text))
+      .sort(NAME_COLLATOR.compare);
   }
 
   /** @param {RobotFeed} feed */
