@@ -34,7 +34,9 @@ if(MPDGRAM_BUILD_GSTREAMER)
   install(TARGETS gstmpdgram DESTINATION ${CMAKE_INSTALL_LIBDIR}/gstreamer-1.0 COMPONENT gstreamer)
 endif()
 install(FILES CHANGELOG.md LICENSE TYPE DOC)
-install(DIRECTORY docs examples TYPE DOC USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+# demo.py imports modules of the checkout.
+install(DIRECTORY docs examples TYPE DOC USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE
+        PATTERN demo.py EXCLUDE)
 
 if(MPDGRAM_BUILD_PROGRAM)
   add_subdirectory(packaging)

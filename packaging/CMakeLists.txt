@@ -1,15 +1,24 @@
 # Installs the program with its services and data files, and describes the Debian packages.
 
-function(mpdgram_install_service role network_target capabilities reload_setting)
+function(mpdgram_install_service role)
+  cmake_parse_arguments(PARSE_ARGV 1 unit ""
+                        "USER;STATE_DIRECTORY;GUIDE;REQUIREMENTS;CAPABILITIES;RELOAD" "")
   configure_file(mpdgram.service.in mpdgram-${role}.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/mpdgram-${role}.service DESTINATION lib/systemd/system)
 endfunction()
 
+set(reload_setting "ExecReload=/bin/sh -c 'kill -HUP $MAINPID'")
 # A robot does not wait for all of its links, because it starts on any one of them. Before Linux 5.7,
 # SO_BINDTODEVICE needs CAP_NET_RAW.
-mpdgram_install_service(robot network.target CAP_NET_RAW "")
-mpdgram_install_service(gateway network-online.target ""
-                        "ExecReload=/bin/sh -c 'kill -HUP $MAINPID'")
+mpdgram_install_service(robot USER mpdgram STATE_DIRECTORY mpdgram/robot GUIDE quick-start
+                        REQUIREMENTS network.target CAPABILITIES CAP_NET_RAW)
+mpdgram_install_service(gateway USER mpdgram STATE_DIRECTORY mpdgram/gateway GUIDE quick-start
+                        REQUIREMENTS network-online.target RELOAD "${reload_setting}")
+# A console has a user of its own, because `mpdgram` can read a gateway's key and command its robots.
+# The unit requests tcp_bbr, because a file in modules-load.d would also load it on every robot.
+mpdgram_install_service(console USER mpdgram-console STATE_DIRECTORY mpdgram-console GUIDE console
+                        REQUIREMENTS "network-online.target modprobe@tcp_bbr.service"
+                        CAPABILITIES CAP_NET_BIND_SERVICE RELOAD "${reload_setting}")
 
 install(TARGETS mpdgram_cli)
 install(TARGETS mpdgram_preload DESTINATION ${CMAKE_INSTALL_LIBDIR}/mpdgram)

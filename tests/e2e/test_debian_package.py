@@ -9,7 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from console_pages import Page, create_certificate
 from daemons import send_until_received
+from grants import Issuer
 from namespaces import GATEWAY_IPV4
 
 pytestmark = [
@@ -18,8 +20,10 @@ pytestmark = [
     pytest.mark.skipif(os.geteuid() != 0, reason="a chroot needs root"),
 ]
 
-# --pdeathsig keeps the effect of --kill-child below, which a change of user would clear.
-AS_SERVICE_USER = "setpriv --reuid=mpdgram --regid=mpdgram --clear-groups --pdeathsig=keep".split()
+
+def make_user_prefix(user="mpdgram"):
+    # --pdeathsig keeps the effect of --kill-child below, which a change of user would clear.
+    return ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups", "--pdeathsig=keep"]
 
 
 class DebianSystem:
@@ -42,8 +46,9 @@ class DebianSystem:
         command = re.search(r"^ExecStart=(.*)", unit, re.M)[1].split()
         capabilities = [f"--{kind}-caps=+{name.lower()}" for kind in ("inh", "ambient")
                         for name in re.findall(r"^AmbientCapabilities=CAP_(\w+)", unit, re.M)]
+        user = re.search(r"^User=(.*)", unit, re.M)[1]
         return fleet.start_process(
-            role, *host.prefix, *self.prefix, *AS_SERVICE_USER, *capabilities, *command)
+            role, *host.prefix, *self.prefix, *make_user_prefix(user), *capabilities, *command)
 
 
 def find_package(repository_root, name):
@@ -76,7 +81,7 @@ def system(installed_root, tmp_path):
 
 def test_quick_start_carries_datagrams_after_a_modem_fails(system, network, fleet):
     robot_key, gateway_key = (
-        system.run_command(*AS_SERVICE_USER, "mpdgram", "keygen", f"/var/lib/mpdgram/{role}.key")
+        system.run_command(*make_user_prefix(), "mpdgram", "keygen", f"/var/lib/mpdgram/{role}.key")
         for role in ("robot", "gateway")
     )
     (system.root / "etc/mpdgram/robots").write_text(f"robot-1 {robot_key}\n")
@@ -107,6 +112,48 @@ def test_quick_start_carries_datagrams_after_a_modem_fails(system, network, flee
     assert fleet.start_process("display", *launch, *display).wait_for_exit() == 0
 
 
+def test_console_serves_a_page_on_port_443_and_cannot_read_the_gateways_key(system, network, fleet):
+    gateway_key = system.run_command(
+        *make_user_prefix(), "mpdgram", "keygen", "/var/lib/mpdgram/gateway.key")
+    issuer, directory = Issuer(), system.root / "etc/mpdgram"
+    (directory / "issuers").write_text(f"dispatch {issuer.public_key}\n")
+    tls = create_certificate(directory)
+    system.run_command("install", "--group=mpdgram-console", "--mode=640", "/etc/mpdgram/tls.key",
+                       "/etc/mpdgram/console-key.pem")
+    for name, old_text, new_text in [
+        ("gateway", "# issuers =", "issuers ="),
+        ("console", "gateway = []", f'gateway = ["{gateway_key}@127.0.0.1:7000"]'),
+        ("console", "127.0.0.1:8080", "0.0.0.0:443"),
+        ("console", "# origin", "origin"),
+        ("console", "# certificate", "certificate"),
+        ("console", "console-chain.pem", "tls.pem"),
+    ]:
+        path = directory / f"{name}.toml"
+        path.write_text(path.read_text().replace(old_text, new_text))
+    # This is the effect of the unit's StateDirectory.
+    system.run_command("install", "-d", "--owner=mpdgram-console", "/var/lib/mpdgram-console")
+    gateway = system.start_service(fleet, "gateway", network.gateway)
+    system.start_service(fleet, "console", network.gateway).wait_for_log("console started")
+    with network.gateway.enter_network():
+        page = fleet.enter_context(Page("127.0.0.1:443", "https://console.example.com", tls))
+    page.send_record("proof", **page.make_proof(issuer.sign_grant("alice", page.public_key)))
+    gateway.wait_for_log("operator/alice")
+    assert "alice" in system.run_command("mpdgram", "status", "/var/lib/mpdgram-console")
+    system.run_command(*make_user_prefix("mpdgram-console"), "test", "!", "-x", "/var/lib/mpdgram")
+
+
+def test_console_has_its_library_and_kernel_module_and_needs_no_codec(system, repository_root):
+    installed_files = system.run_command("ls", "/usr/share/mpdgram/web/src").split()
+    assert sorted(installed_files) == sorted(os.listdir(repository_root / "bindings/web/src"))
+    examples = system.run_command("ls", "/usr/share/doc/mpdgram/examples/console").split()
+    assert examples == ["scene.py", "simulated_robot.py"]  # demo.py needs the checkout.
+    unit = system.run_command("cat", "/usr/lib/systemd/system/mpdgram-console.service")
+    assert re.findall(r"(?m)^(\w+)=.*modprobe@tcp_bbr.service", unit) == ["After", "Wants"]
+    dependencies = system.run_command("dpkg-query", "--showformat=${Depends}", "--show", "mpdgram")
+    assert "libssl3" in dependencies
+    assert not re.search("libav|gstreamer|glib", dependencies)
+
+
 def test_installed_scenario_runs_without_violation(system):
     scenario = "/usr/share/mpdgram/scenarios/demo.toml"
     system.run_command("mpdgram", "sim", scenario, "--report", "/report.json")
@@ -125,8 +172,9 @@ def test_python_example_runs_without_configuration(system):
     assert "echoed" in system.run_command("python3", example)
 
 
-@pytest.mark.parametrize("unit", ["mpdgram-robot.service", "mpdgram-gateway.service"])
-def test_unit_is_valid_and_hardened(system, unit):
+@pytest.mark.parametrize("role", ["robot", "gateway", "console"])
+def test_unit_is_valid_and_hardened(system, role):
+    unit = f"mpdgram-{role}.service"
     assert system.run_command("sh", "-c", f"systemd-analyze verify {unit} 2>&1") == ""
     system.run_command("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
 
