@@ -1,8 +1,8 @@
 # The protocol's instructions and cache misses per datagram
 
 At fbda4e4f the protocol took half of the library's time at a gateway. The aims were half of its instructions, 0.75 of the
-library's CPU time with 250 robots, and 0.5 with 3,000 robots at 5 datagrams/s. **The second is met. The instructions fell to
-0.66 to 0.71, and the slow robots' time to about 0.8, so the other two are missed.** No change alters behaviour.
+library's CPU time with 250 robots, and 0.5 with 3,000 robots at 5 datagrams/s. **All three are missed.** The instructions fell to
+0.66 to 0.71, the library's time to 0.73 in one series and 0.86 in another, and the slow robots' time to 0.78. No change alters behaviour.
 
 ## Method
 
@@ -60,7 +60,17 @@ The last two columns are a second series. So this work gave 0.89 and 0.97, and t
 also raised the second row's p99 latency from 3.2 to 6.2 ms; the first row's is the sender's hold, of 26 to 27 ms. The robots'
 time did not fall measurably: their core is 4 of 25 to 30 µs when its cache is warm.
 
-3,000 robots at 200/s were measured only in the replay. With the AEAD, the core took 1.8 µs per datagram (1.7 to 2.3) against
+A later series of three runs, at e095477f, met a faster fbda4e4f. Both series together give 0.79 for 250 robots.
+
+| Load | fbda4e4f | e095477f | Ratio | Median and p99 latency in ms, before; after |
+| --- | --- | --- | --- | --- |
+| 250 robots at 200/s, one worker | 6.17 (6.13 to 6.66) | 5.33 (5.23 to 5.36) | 0.86 | 2.5, 25.7; 3.7, 26.8 |
+| 3,000 robots at 5/s, one worker | 29.7 (29.7 to 30.2) | 23.0 (20.8 to 23.5) | 0.77 | 0.8, 3.5; 2.6, 6.3 |
+| 3,000 robots at 200/s, six workers | 7.09 (7.02 to 7.11) | 6.05 (5.93 to 6.10) | 0.85 | 5.4, 27.2; 5.4, 27.4 |
+
+The last row is 3.6 cores instead of 4.3. One of its runs at e095477f had 99.95% on time, for a cause that we did not find, and all others 100%.
+
+In the replay of 3,000 robots at 200/s, with the AEAD, the core took 1.8 µs per datagram (1.7 to 2.3) against
 2.5 (2.3 to 2.8) at fbda4e4f, in five alternating runs on a busy host. With 250 robots it took 0.85 (0.81 to 0.98) against 1.09 (1.09 to 1.44).
 
 The worker computes or is idle, and never waits for the disk. The 22 µs of a slow robot's datagram, by perf:
