@@ -31,6 +31,10 @@ The last row is the price of one exception: on a new path, datagrams of up to 1,
 Splitting them too, with the first probe sent at once, misses nothing there. But it doubles the packets of every robot's first round trip, also when hundreds fail over to one gateway,
 and five simulator tests then fell just outside their limits. We did not establish whether that was chance.
 
+We built that again ([the patch](patches/validated-sizes-only.patch)). The cost that we had feared did not show: a gateway's crash with 200 robots had the same misses and gaps on 8 seeds.
+But two tests still fail: 2 of 25 seeds deliver 96% of a driven robot's video on an overloaded backhaul instead of 98%, and a move refuses 111 datagrams instead of at most 110.
+With the first probe after its usual 0 to 200 ms, four fail, among them both tests of aggregation at the start. So the exception stays. It covers payloads of 1,165 to 1,200 bytes, and RFC 8899 (section 4.1) allows data as probes.
+
 ## What failed
 
 - **Resetting the size when the peer challenges this end's address.** A robot changes its source port when it suspects throttling, so behind a policer it split

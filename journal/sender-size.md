@@ -59,3 +59,46 @@ The excess is over 1,200 lines, and all rows after the first two have 1,000. So 
 
 Fair channels, the hold for any packet and the validation of sizes added about 200 lines to `src/core/send`, and the goal of 150 fewer was missed.
 The only large candidate, the compensation for `--reorder none`, [doubles that option's misses](bugs/C4-reorder-none-two-full-paths.md) when it is removed.
+
+## A third attempt
+
+The goal was under 8,430 lines in `src/core/{send,path}`, from 9,303. **It is missed: they have 9,271.** Refactoring removed about 90 lines, and fixes and speed work added about 60.
+
+**Refactoring.** We read every file for duplicates, and merged those that we found, with identical reports in 465 simulations. An estimate names its path, the blocking limit
+reuses `ShortestLifetime`, the queue counts bytes once, and one loop probes unused paths. We had guessed 400 lines. Two larger candidates were not built:
+a send queue without indexes (70 lines) is linear in the channels, which once stalled a worker for seconds, and a controller without its interface (35) would tie CCID 2 to the default one.
+
+**Every rule by itself.** 73 rules, with roughly 1,200 lines, each got a temporary switch, and the sender's unit and regression tests ran without each.
+
+| Without the rule | Rules | Lines, roughly |
+| --- | --- | --- |
+| A test fails, mostly the one of the bug that the rule fixed | 55 | 1,000 |
+| All of those tests pass, also with all of these rules off together | 18 | 170 |
+
+Eleven of the 18 then ran on 200 new random scenarios. The figures are the change of the missed share, in points, with its standard error.
+
+| Rule | Cases that differ | Change |
+| --- | --- | --- |
+| One loss confirms a known bucket | 21 | +0.10 ± 0.03 |
+| Padding into an empty bucket is no loss of the path | 9 | +0.03 ± 0.02 |
+| A faster link ends a limit; the share's short memory; the cap of a policed path's loss ratio; a recent spike makes an onset tentative | 5 to 28 | +0.01 to +0.02, within 1.5 errors |
+| A sparse datagram's chance on a short backlog; the markers' back-off; the backlog of a stalled link; an overflow makes a limit tentative; the spacing on a very slow link | 2 to 19 | Within 0.01 |
+
+The last row has about 45 lines. They stay: each is for a rare condition that these scenarios hardly have, and two such rules were [deleted and restored](controller-split.md#smaller-rules) before.
+The other seven are for overloaded gateways, driven overload, standbys and loss hints, which these scenarios lack.
+
+**The bound.** Deleting all 18 would leave about 9,100 lines. The other 670 would have to be fixes whose tests then fail.
+Merging the 36 pairs of headers and sources would save several hundred lines, and simplify nothing.
+
+## Targets at their limits
+
+| Target | Limit | 0.4.0 | Now | New seeds |
+| --- | --- | --- | --- | --- |
+| Policed keyframes, on time | 0.996 | 0.99619 | **0.99595** | 20 seeds: 0.99632 and 0.99637, each ± 0.00006 |
+| Four cameras, p99 | 70 ms | | 68.95 | 8 seeds: 65.8 ± 0.6 |
+| Highway recording, on time | 0.995 | **0.99433** | **0.99411** | |
+| Driven control, p99 | 40 ms | **40.93** | **40.16** | |
+| Overhead of sparse commands | 4.7 | **4.77** | **5.29** | |
+
+The first miss is chance: by the spread of the seeds, about one in ten has it in either version. Beyond random loss, a robot loses about ten datagrams there, which is the one keyframe that shows the policer.
+A slower growth of the policed rate gained 0.00003. The last row is a real increase, of which the probes of unused paths explain only 0.08.

@@ -94,3 +94,29 @@ Cells are the frozen time in % and the Mbit/s. The recordings have queue reports
   But an operator's link of 4 Mbit/s lost 40% of it without a bound, and 70% with 10 ms of jitter. The factor 8 lost 0 and 7%, and 4 loses 0 and 0.8%. A policer of 4 Mbit/s on that leg now costs 20% of the first second, against 0.4%.
 - Half the spike penalty with 80% of each link gave 4.6 Mbit/s on the shared bottleneck, and less on narrow paths. A slower rise in the sink cost a second of the ramp, and gained nothing.
 - Concealing frames with only a quarter of their slices would save 0.1 to 0.2 points. Not done: most of such a picture would be a guess.
+
+## Four faults of that rule
+
+Real daemons carried 4.1 Mbit/s behind the shared bottleneck, where the model had 5.1. A log of the sink's rate showed why, and the model agreed better once its encoders also started at their full rate.
+Cells are from that model unless stated, with 6 to 20 seeds of 20 s, or 60 s on recordings.
+
+| Fault | Change | Gain |
+| --- | --- | --- |
+| The cameras' first keyframes caused a plateau at 2 Mbit/s, for 7 s | The traffic must have lasted 1 s | 4.68 to 4.82 Mbit/s, with the shorter memory below |
+| The plateau was above the capacity, so the queue returned every 2 s | A factor of 1.1 instead of 1.2 | 4.82 to 5.13; real daemons 4.6 to 4.7 with all of the above |
+| Each saturation then cut the rate to a quarter | For 1 s, spikes leave 70% of the plateau, or of the best link's rate | 5.18 to 5.31; real daemons 4.7 to 5.0. A drop of that hop from 20 to 4 Mbit/s costs 0.3 Mbit/s more |
+| A stall of the operator's link of 400 ms every 4 s lowered the proven rate | There, spikes lower only the measured link rate | 2.28 to 2.67 of 3 Mbit/s, and the stalls take 10%. A link under about ten times the traffic still loses more |
+| A radio link that once looked like a shaper kept 2.4 Mbit/s for a minute, at a capacity of 30 | A second's traffic beyond the bucket's depth disproves the shaper | The two runs that we traced had 4.5 and 6.5 Mbit/s, against 8.6 and 11.3 in other runs of their seeds. The mean of 12 seeds hardly changed |
+
+The memory for spikes is 350 ms instead of 600. On the AT&T pair, 200 to 300 ms gave 0.15 to 0.3 Mbit/s more without more freezes, and policers no longer need the longer one.
+
+**The AT&T pair's goal of 2% at 3.5 Mbit/s is still missed.** The seed selects the start of each recording, and matters more than any rule: 20 new seeds range from 2 to 9%, with 4.6% at 2.4 Mbit/s before and about 4.7% at 2.6 after.
+About 25 variants on other seeds lay between 2.5% at 3.0 Mbit/s and 3.9% at 3.4. They changed the penalty, its threshold and its cap, the queue budget, the throughput factor, the skipping of frames and the keyframe interval.
+Even without the controller's delay limit, the result was 2.7% at 3.1. The T-Mobile pair has 0.6% at 8.3 Mbit/s on 12 seeds.
+
+What failed:
+
+- **The delivery rate during the queue as the plateau** gave 4.95 Mbit/s, and **the best link's rate** 4.94. Both are less than the simple factor, and the second ignores other senders.
+- **A frame's slices leave a path as early as a message's fragments do** ([the patch](patches/frames-leave-paths-early.patch)). Modems froze 0.18% instead of 0.32%, and no seed of 20 exceeded 0.6% instead of five.
+  But the rule resists the slower path also after a death: with heavy jitter, 92% of the next 500 ms was on time instead of 99.6%. Suspending it while a path is overdue gave 97%, and lost the whole gain.
+- We had guessed that the receiver's early give-up after 55 ms of silence caused those freezes. Without it they are the same. A lifetime of 180 ms halves them, so the frames are late after a handover.
