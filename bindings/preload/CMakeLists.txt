@@ -13,14 +13,15 @@ add_library(mpdgram_preload MODULE ${sources}
   ${PROJECT_SOURCE_DIR}/src/runtime/program/program_check.cpp)
 target_include_directories(mpdgram_preload PRIVATE
   ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
-# Unoptimized code would call libstdc++ for its range checks. Other TLS models and lazy binding can
-# allocate memory or take locks in a signal handler.
+# Unoptimized or instrumented code would call libstdc++ for its range checks. Other TLS models and
+# lazy binding can allocate memory or take locks in a signal handler.
 target_compile_options(mpdgram_preload PRIVATE
-  -O2 -fno-exceptions -fno-rtti -ftls-model=initial-exec -U_FORTIFY_SOURCE)
+  -O2 -fno-profile-generate -fno-exceptions -fno-rtti -ftls-model=initial-exec -U_FORTIFY_SOURCE)
 target_link_options(mpdgram_preload PRIVATE -static-libgcc LINKER:-z,defs,-z,now,--as-needed)
 target_link_libraries(mpdgram_preload PRIVATE Boost::headers Threads::Threads ${CMAKE_DL_LIBS})
 set_target_properties(mpdgram_preload PROPERTIES
   CXX_VISIBILITY_PRESET hidden
+  INTERPROCEDURAL_OPTIMIZATION OFF
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
   LINKER_LANGUAGE C
   OUTPUT_NAME mpdgram-preload

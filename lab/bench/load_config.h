@@ -23,6 +23,8 @@ struct LoadConfig {
   bool has_default_workers = false;
   /// For the relay only: the operator daemons that observe all robots, beside one driver per robot.
   std::size_t observer_count = 0;
+  /// If true, the daemons get SIGTERM after the measurement instead of SIGKILL, and time to exit.
+  bool stops_daemons = false;
   /// The `mpdgram` program that runs the daemons.
   std::filesystem::path daemon_program = "/proc/self/exe";
   double datagrams_per_second = 200;  ///< Per robot.

@@ -1,5 +1,8 @@
 #include "lab/bench/load_test.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <list>
 
@@ -14,6 +17,7 @@ namespace {
 constexpr std::size_t kRobotsPerGenerator = 125;
 /// Real robots have a disk each. Their logs go to memory so that they do not load the gateway's.
 constexpr const char* kRobotStateParent = "/dev/shm";
+constexpr Duration kExitTimeout = std::chrono::seconds{30};
 
 MeasurementWindow make_window(TimePoint start_time, const LoadConfig& config) {
   return {start_time + config.warmup, start_time + config.warmup + config.duration};
@@ -101,6 +105,20 @@ class LoadTest {
     return result_;
   }
 
+  /// The gateway is last, because it would wait for its peers to leave.
+  void stop_daemons() const {
+    for (const auto* process_ids : {&operator_ids_, &robot_daemon_ids_, &gateway_daemon_ids_}) {
+      for (const pid_t process_id : *process_ids) {
+        const io::FileDescriptor process = get_or_throw(io::adopt_descriptor(
+            static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)), "cannot open a pidfd"));
+        if (kill(process_id, SIGTERM) != 0 ||
+            !io::wait_until_readable(process.get(), kExitTimeout)) {
+          throw std::runtime_error{"a daemon of the benchmark did not exit within 30 s of SIGTERM"};
+        }
+      }
+    }
+  }
+
  private:
   /// Waits until `time`. The second call leaves the CPU time since the first in the result.
   void sample_usage(TimePoint time) {
@@ -162,7 +180,11 @@ LoadResult run_load_test(TransportFactory factory, const LoadConfig& config) {
     test.start_emulator();
   }
   test.start_generators();
-  return test.measure_traffic();
+  const LoadResult result = test.measure_traffic();
+  if (config.stops_daemons) {
+    test.stop_daemons();
+  }
+  return result;
 }
 
 }  // namespace mpdgram::bench

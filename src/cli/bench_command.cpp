@@ -58,6 +58,8 @@ CLI::App& add_benchmark(CLI::App& parent, const std::string& name, const std::st
   add_seconds_option(command, "--warmup", config->warmup,
                      "Seconds of traffic before a measurement");
   add_seconds_option(command, "--duration", config->duration, "Seconds per measurement");
+  command.add_flag("--stop-daemons", config->stops_daemons,
+                   "End the daemons with SIGTERM, so that a profiler can write its data");
   command.callback([config, benchmark] { fmt::print("{}\n", benchmark(*config).dump(2)); });
   return command;
 }

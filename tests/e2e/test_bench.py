@@ -49,7 +49,7 @@ def test_daemon_benchmark_leaves_the_worker_count_to_the_gateway(fleet: Fleet) -
 
 def test_relay_benchmark_counts_the_deliveries_of_each_subscriber(fleet: Fleet) -> None:
     report = run_benchmark(fleet, "relay", "--robots", "2", "--observers", "1",
-                           "--datagrams-per-frame", "5")
+                           "--datagrams-per-frame", "5", "--stop-daemons")
     assert report["offered"] == 1000
     assert 0 < report["on_time_ratio"] <= 1
     for role in ("robot", "gateway", "operator"):

@@ -57,7 +57,7 @@ def find_package(repository_root, name):
 
 @pytest.fixture(scope="module")
 def installed_root(repository_root, tmp_path_factory):
-    subprocess.run(repository_root / "scripts/build-deb.sh", check=True)
+    subprocess.run([repository_root / "scripts/build-deb.sh", "--no-profile"], check=True)
     package = find_package(repository_root, "mpdgram")
     root = tmp_path_factory.mktemp("debian") / "root"
     root.mkdir()
