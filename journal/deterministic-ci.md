@@ -59,3 +59,8 @@ Under ASan, `MpdgramSharedBottleneck` once did not fire within 30 s. The test ru
 Two bulk flows had started before a restart of both gateways. Only changes of a queue prove that it is shared, so a connection that misses the flows' slow start must wait for one of their losses.
 In 20 simulated seeds for each of eight start times, half of the paths were flagged within 1 s if the connections preceded the flows, and otherwise after 1 to 27 s, with one run beyond 30 s. The figures were the same before
 the recent speed work. Such a delay matters little to the real rule, which waits 5 minutes. The test now starts the flows after the restart, and asserts the same.
+
+## A limit at an encoder's bound
+
+`test_x265_follows_a_higher_bit_rate_while_playing` failed once under stalls on busy cores. It needed 900 kbit/s, and in 16 traced runs x265 made 880 to 965 at the full rate of 1,500: its buffer keeps the initial 30 kbit,
+which bounds each frame. So the test passed only while the sink was exactly at its maximum. It still requires three times the initial rate, now at 60 frames/s and from 150 kbit/s, where the bound is twice that.

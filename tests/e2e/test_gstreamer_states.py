@@ -556,11 +556,12 @@ def test_x265_starts_again_with_a_higher_bit_rate(link, pipelines):
 
 
 def test_x265_follows_a_higher_bit_rate_while_playing(link, pipelines):
+    # The encoder's buffer keeps its initial size, which limits 60 frames/s to six times that rate.
     pipelines.start_receiver(link.gateway)
     sender = pipelines.start_sender(
-        link.robot,
-        encoder="x265enc name=encoder tune=zerolatency speed-preset=ultrafast bitrate=300")
+        link.robot, camera=CAMERA.replace("framerate=30/1", "framerate=60/1"),
+        encoder="x265enc name=encoder tune=zerolatency speed-preset=ultrafast bitrate=150")
     sender.wait_for_frames(3)
     sender.get_element("encoder").set_property("bitrate", 1500)
-    wait_until(lambda: 8 * sum(frame.size for frame in sender.frames[-30:]) > 900_000,
-               "30 frames have three times the initial bit rate")
+    wait_until(lambda: 8 * sum(frame.size for frame in sender.frames[-60:]) > 450_000,
+               "60 frames have three times the initial bit rate")
