@@ -6,7 +6,7 @@ namespace mpdgram::cli {
 void add_gateway_command(CLI::App& app, int& exit_status) {
   CLI::App& command =
       *app.add_subcommand("gateway", "Accept robots, and connect them to UDP applications");
-  command.footer(R"(SIGHUP reloads the robots and operators files.
+  command.footer(R"(SIGHUP reloads the robots, operators, issuers and gateways files.
 SIGTERM moves the robots to other gateways, and then exits.
 
 Examples:

@@ -6,7 +6,8 @@ namespace mpdgram::cli {
 void add_operator_command(CLI::App& app, int& exit_status) {
   CLI::App& command =
       *app.add_subcommand("operator", "Drive and observe robots, for local applications");
-  command.footer(R"(The key must be in the gateways' operators file. Ctrl-C releases the robot.
+  command.footer(R"(The key needs a grant, or a line in the gateways' operators file.
+Ctrl-C releases the robot.
 Without ROBOT the daemon stays, and `mpdgram lease` and `mpdgram observe` choose the robots.
 The default state directory is under ~/.local/state/mpdgram.
 

@@ -39,10 +39,13 @@ std::shared_ptr<const grant::Verifier> IssuerReloader::make_verifier() const {
 bool IssuerReloader::poll_file(bool is_requested) {
   const PeerFile& file = watcher_.poll_file(settings_.issuers, is_requested);
   const std::uint64_t change_count = watcher_.get_change_count();
-  if (std::exchange(loaded_change_count_, change_count) == change_count) {
+  if (std::exchange(loaded_change_count_, change_count) == change_count && !is_requested) {
     return false;
   }
-  const PeerUpdate update = update_peers(settings_.issuers, file, read_peer_file({}));
+  const bool may_be_empty = is_requested || settings_.issuers.empty();
+  const PeerUpdate update =
+      update_peers(settings_.issuers, may_be_empty ? file : reject_empty_file(file, "issuer"),
+                   read_peer_file({}));
   error_ = update.summarize_errors();
   if (!error_.empty()) {
     log_message(LogLevel::error, "reload failed: {}", error_);

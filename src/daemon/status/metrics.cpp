@@ -87,7 +87,8 @@ void add_host_families(FamilyList& list, const StatusReport& report) {
       .add_sample(!totals.log_error.empty());
   list.add_family("state_failing", "1 while a file other than the log cannot be written.")
       .add_sample(!totals.state_error.empty() || !report.file_errors.saved_ports.empty());
-  list.add_family("reload_failed", "1 if the robots, operators or gateways file is not in use.")
+  list.add_family("reload_failed",
+                  "1 if the robots, operators, issuers or gateways file is not in use.")
       .add_sample(!report.file_errors.reload.empty());
   list.add_family("snapshot_age_seconds", "Time since the slowest worker published statistics.")
       .add_sample(to_seconds(report.snapshot_age));
