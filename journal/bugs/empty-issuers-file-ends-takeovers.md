@@ -14,8 +14,10 @@ The reloader shared the robots file's watcher and parser, but the rule for 0 byt
 
 ## Fix
 
-Both call `reject_empty_file`. SIGHUP applies an empty file, and a file with only comments still needs none.
+An empty issuers file applies once it has stayed empty for 3 s, or on SIGHUP. A command that prints later than that still ends the takeovers.
+
+The first fix required SIGHUP, like a robots file. A model that tested grants showed that this was worse: deleting the only issuer's line also leaves 0 bytes, and its holders drove on.
 
 ## Test
 
-`test_issuers_file_of_0_bytes_applies_only_on_sighup`
+`test_issuers_file_of_0_bytes_applies_after_3_s`

@@ -148,16 +148,15 @@ def test_removal_of_issuer_ends_takeover_although_another_line_is_invalid(site: 
     site.wait_for_gateways("issuers.txt:1: the name")
 
 
-def test_issuers_file_of_0_bytes_applies_only_on_sighup(site: Site) -> None:
+def test_issuers_file_of_0_bytes_applies_after_3_s(site: Site) -> None:
     key = site.fleet.create_key("alice")
     site.write_grant(key)
-    site.issuers_path.write_text("")
-    site.wait_for_gateways("the file is empty (send SIGHUP to revoke every issuer)")
     operator = site.start_operator(key, "sf-1")
     operator.wait_for_log("holding the lease of sf-1 as alice")
-    for gateway in site.gateways:
-        gateway.send_signal(signal.SIGHUP)
+    start_time = time.monotonic()
+    site.issuers_path.write_text("")
     assert operator.wait_for_exit() == 1
+    assert time.monotonic() - start_time >= 3
     assert "has ended: the grant's issuer is not in the issuers file" in operator.read_log()
 
 

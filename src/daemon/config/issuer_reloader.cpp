@@ -7,6 +7,12 @@
 #include "daemon/config/peer_update.h"
 
 namespace mpdgram::daemon {
+namespace {
+
+/// A shell redirection leaves 0 bytes until its command prints.
+constexpr std::chrono::seconds kEmptyIssuersFileDelay{3};
+
+}  // namespace
 
 Result<std::string> parse_audience(std::string_view text) {
   if (text.empty()) {
@@ -38,14 +44,20 @@ std::shared_ptr<const grant::Verifier> IssuerReloader::make_verifier() const {
 
 bool IssuerReloader::poll_file(bool is_requested) {
   const PeerFile& file = watcher_.poll_file(settings_.issuers, is_requested);
+  if (file.text && file.text->empty() && !is_requested) {
+    const auto now = std::chrono::steady_clock::now();
+    empty_since_ = empty_since_.value_or(now);
+    if (now - *empty_since_ < kEmptyIssuersFileDelay) {
+      return false;
+    }
+  } else {
+    empty_since_.reset();
+  }
   const std::uint64_t change_count = watcher_.get_change_count();
-  if (std::exchange(loaded_change_count_, change_count) == change_count && !is_requested) {
+  if (std::exchange(loaded_change_count_, change_count) == change_count) {
     return false;
   }
-  const bool may_be_empty = is_requested || settings_.issuers.empty();
-  const PeerUpdate update =
-      update_peers(settings_.issuers, may_be_empty ? file : reject_empty_file(file, "issuer"),
-                   read_peer_file({}));
+  const PeerUpdate update = update_peers(settings_.issuers, file, read_peer_file({}));
   error_ = update.summarize_errors();
   if (!error_.empty()) {
     log_message(LogLevel::error, "reload failed: {}", error_);

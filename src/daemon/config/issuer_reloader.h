@@ -1,5 +1,8 @@
 #pragma once
 
+#include <chrono>
+#include <optional>
+
 #include "daemon/config/peer_file_watcher.h"
 #include "grant/credential.h"
 
@@ -18,6 +21,8 @@ struct IssuerSettings {
 [[nodiscard]] Result<void> load_issuers(IssuerSettings& settings, std::string_view fleet_name);
 
 /// Reloads an issuers file by the rules of a robots file, so that an error blocks no removal.
+/// A file of 0 bytes differs: it applies after a delay, because removing an issuer is the only
+/// revocation of its grants.
 class IssuerReloader {
  public:
   explicit IssuerReloader(IssuerSettings settings);
@@ -33,6 +38,7 @@ class IssuerReloader {
   IssuerSettings settings_;
   PeerFileWatcher watcher_;
   std::uint64_t loaded_change_count_ = 0;
+  std::optional<std::chrono::steady_clock::time_point> empty_since_;
   std::string error_;
 };
 

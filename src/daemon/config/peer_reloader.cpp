@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "base/error.h"
 #include "daemon/common/logging.h"
 #include "daemon/config/peer_update.h"
 
@@ -34,9 +35,12 @@ std::optional<std::vector<Peer>> PeerReloader::poll_peers(bool is_requested) {
   if (std::exchange(loaded_change_count_, change_count) == change_count && !is_requested) {
     return std::nullopt;
   }
-  const bool may_be_empty = is_requested || count_robots(peers_) == 0;
-  PeerUpdate update =
-      update_peers(peers_, may_be_empty ? robots : reject_empty_file(robots, "robot"), operators);
+  const bool is_emptied =
+      !is_requested && robots.text && robots.text->empty() && count_robots(peers_) > 0;
+  const PeerFile rejected_robots{
+      robots.path, make_error("{}: the file is empty (send SIGHUP to revoke every robot)",
+                              robots.path.string())};
+  PeerUpdate update = update_peers(peers_, is_emptied ? rejected_robots : robots, operators);
   if (const auto valid = validate_peers_(update.peers); !valid) {
     remove_new_keys(update.peers, peers_);
     update.errors.insert(update.errors.begin(), "no key is added: " + valid.error().message);

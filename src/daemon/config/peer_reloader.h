@@ -23,7 +23,8 @@ class PeerReloader {
                std::vector<Peer> peers, Validator validate_peers);
 
   /// Returns the result of update_peers if it differs from the list in use. Each call retries a
-  /// rejected list. Unless `is_requested`, a robots file of 0 bytes is an error.
+  /// rejected list. Unless `is_requested`, a robots file of 0 bytes, which a
+  /// shell redirection leaves until its command prints, is an error.
   [[nodiscard]] std::optional<std::vector<Peer>> poll_peers(bool is_requested);
   /// Returns what the latest reload could not apply, or an empty string.
   [[nodiscard]] std::string get_error() const;

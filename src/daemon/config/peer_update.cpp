@@ -220,12 +220,4 @@ PeerUpdate update_peers(const std::vector<Peer>& previous_peers, const PeerFile&
   return updater.finish_update();
 }
 
-PeerFile reject_empty_file(PeerFile file, std::string_view peer_noun) {
-  if (file.text && file.text->empty()) {
-    file.text = make_error("{}: the file is empty (send SIGHUP to revoke every {})",
-                           file.path.string(), peer_noun);
-  }
-  return file;
-}
-
 }  // namespace mpdgram::daemon

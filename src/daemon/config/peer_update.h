@@ -4,7 +4,6 @@
 // revocation.
 
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "daemon/config/peer_file.h"
@@ -25,9 +24,5 @@ struct PeerUpdate {
 /// peers.
 [[nodiscard]] PeerUpdate update_peers(const std::vector<Peer>& previous_peers,
                                       const PeerFile& robots, const PeerFile& operators);
-
-/// Returns `file`, with an error instead of a text of 0 bytes, which a shell redirection leaves
-/// until its command prints. `peer_noun` names what the file lists.
-[[nodiscard]] PeerFile reject_empty_file(PeerFile file, std::string_view peer_noun);
 
 }  // namespace mpdgram::daemon
