@@ -44,18 +44,19 @@ distant operator. So the wait is at least half of the time that the latest part 
 
 ## On real daemons
 
-Four cameras at 480x270, two paths and an operator, 20 s on each of three seeds, on four cores of a shared host. No frame without the flag differed from the sender's.
+Four cameras at 480x270, two paths and an operator, 20 s on each of four seeds, on four cores of a shared host. No frame without the flag differed from the sender's.
 The review's script identifies a frame by its last slice, which the source may have written, so a copy of it takes the last slice that was sent.
 
 | Case | Frozen, % | Age p99, ms | Mbit/s |
 | --- | --- | --- | --- |
-| 0.5% loss | 0, 0, 0 | 104, 104, 111 | 11.8 |
-| 1% loss | 0, 0, 0 | 109, 110, 117 | 11.9 |
-| Modems | 0, 0.44, **1.24** | 118, 128, **151** | 11.3 to 11.6 |
-| Both paths behind 7 Mbit/s | 0.71, 0, 0 | 136, 117, 127 | 4.7 to 4.9 |
+| 0.5% loss | 0, 0, 0, 0 | 104, 104, 111, 103 | 11.8 |
+| 1% loss | 0, 0, 0, 0 | 109, 110, 117, 107 | 11.9 |
+| Modems | 0, 0.44, **1.24**, 0.19 | 118, 128, **151**, 121 | 11.3 to 11.6 |
+| Both paths behind 7 Mbit/s | 0.71, 0, 0, 0 | 136, 117, 127, 119 | 4.7 to 4.9 |
 
 The third seed misses the goal of 0.6% on modems, also when repeated, and in the model. The model's mean is 0.3%, and one seed in five exceeds the goal.
 [The rule that would prevent that](video-rate-control.md#four-faults-of-that-rule) costs too much after a path's death.
+The project's benchmark, with a keyframe per second and on a busier host, froze 0.7 and 1.5% on modems.
 
 We looked at four concealed pictures of a drive at 1% loss, among them the worst. A damaged keyframe has a blurred band of one or two macroblock rows, and another frame ragged edges against the sky.
 At the 90th worst of 600, we saw no damage.
