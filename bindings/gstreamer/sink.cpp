@@ -160,6 +160,11 @@ Sink::FrameAge Sink::update_frame_age(GstBuffer* buffer, Duration paused_duratio
 }
 
 GstFlowReturn Sink::send_buffer(GstBuffer* buffer) {
+  // The caps have these too, and theoradec fails if a loss leaves it only some of the buffers.
+  if (GST_BUFFER_FLAG_IS_SET(buffer, GST_BUFFER_FLAG_HEADER) &&
+      caps_.starts_with("video/x-theora") && caps_.find("streamheader") != std::string::npos) {
+    return GST_FLOW_OK;
+  }
   GstMapInfo map;
   if (gst_buffer_map(buffer, &map, GST_MAP_READ) == FALSE) {
     GST_ELEMENT_ERROR(element_, RESOURCE, READ, ("Cannot map a buffer."), (nullptr));

@@ -91,3 +91,13 @@ def test_only_marked_pictures_differ_with_concealment(fleet, stream_format):
             *list(recorder.pictures)])
         assert sender.get_encoder_property("option-string") == "psy=0:slice-max-size=1200"
         assert not any(message.startswith("error") for message in viewer.read_messages())
+
+
+def test_theora_headers_travel_only_in_the_caps(link):
+    """theoradec fails if it gets only some of the header buffers."""
+    with Pipelines() as pipelines:
+        receiver = pipelines.start_receiver(link.gateway, decoder="theoradec")
+        sender = pipelines.start_sender(link.robot, encoder=CODECS["theora"][0], camera=CAMERA)
+        wait_until(lambda: len(receiver.pictures) >= 3, "three pictures are decoded")
+        headers = {frame.checksum for frame in sender.frames[:3]}
+        assert not headers & {frame.checksum for frame in list(receiver.frames)}
