@@ -2,7 +2,7 @@
 # Usage: scripts/build-deb.sh [--no-profile]
 # Builds the packages mpdgram and gstreamer1.0-mpdgram in build-deb/, for this machine's architecture.
 # It optimizes them at link time, by a profile of the benchmarks. --no-profile builds once instead
-# of twice, but the daemons then need about 15% more CPU time (journal/relay-cpu.md).
+# of twice, but the daemons then need up to 25% more CPU time (journal/relay-cpu.md).
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
