@@ -40,6 +40,19 @@ The check's load is too low to split a thread. So one run used a build that move
 
 All four are fixed. The lease calls of the C and C++ clients had no fault, with bad arguments and in 150 random switches.
 
+## Results
+
+After the last change of the daemons, three runs (seeds 21 to 23) offered 1,369,227 datagrams under 921 faults, at a load average of 56 to 170, and had no violation of the 55 safety checks.
+One mixed two releases and froze the host for 200 ms every 2 s. One used the Debian package's program, which is optimized by a profile and at link time.
+
+Three timing checks missed their limits in the two full runs of this design, which shared a busy host. Each also missed it at bf7cf5fe.
+
+| Check | Measured | Limit | What is known |
+| --- | --- | --- | --- |
+| `miss_ratio_after_path_death` | 0.3 and 1.2% | 1% | One run has about 1,700 such datagrams. Five runs of bf7cf5fe had 0.2 to 1.4% |
+| `stall_detection_delay_s` | 0.15 and 0.25 s | 0.1 s | The guess that slow reads had raised the timeout was wrong: they took under 5 ms. A backlog that starts with a burst doubles the timeout, which would explain 0.2 s. That is not confirmed |
+| `final_robots_per_gateway` | 5 | 3.64 | The check counts robots, and gateways balance datagrams per second, so it needs replacing. By packets, the busiest gateway of one run had about 1.5 times the mean, which is not explained |
+
 ## Not covered
 
 Video frames and the page itself, which need a browser; TLS; and a supervisor with a grant, except in one script.

@@ -11,7 +11,7 @@ from .plan import NODES, SWITCHED_ROBOTS, Node, Plan
 from .records import AppliedFault, Grant, Recorder
 
 ISSUERS_PATH = Path("issuers.txt")
-SPARE_ISSUER = "spare"  # A gateway does not reload an empty file.
+SPARE_ISSUER = "spare"  # A gateway applies an empty file only after 3 s.
 RENEWAL_INTERVAL_S = 2
 VALIDITY_S = 5
 REMOVAL_DURATION_S = 3
