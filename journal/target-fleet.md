@@ -141,3 +141,22 @@ With the new build, the median gateway's other cores were 2.7 for the tunnel, 0.
 - **Loaded gateways seem far.** A returned zone rose to 125,000 packets per second while the others had 85,000 to 100,000, and runs with faults had 8,000 to 15,000 planned moves.
   We suspect moves for distance, which ignore the balance, but did not trace them.
 - **The daemon takes 3.4 times its limit of 0.4 core,** and 2.5 times with two workers. It costs almost as much at half the rate, because every worker has driven robots, whose packets may not wait for a batch.
+
+## One machine
+
+`zone-loss.toml` on 32 AMD EPYC vCPUs with 36 daemons of one worker and 18 generators. bf7cf5fe and f7ec3e01 ran alternately, each run with a new seed. A run is invalid from 1% of late packets.
+
+| Robots | Build | On time, % | Longest command gap, ms | The generators' late packets, % |
+| --- | --- | --- | --- | --- |
+| 1,400 | Old | 99.71, 99.62, 99.23, 99.69 | 186, 209, 1,594, 182 | 0.1, 0.2, 1.0, 0.2 |
+| | New | 99.67, 99.60, 99.31, 98.92 | 192, 189, 1,100, 1,627 | 0.0, 0.4, 0.9, 2.3 |
+| 1,600 | Old | 35, 89, 97 | 8,119, 4,527, 1,309 | 71, 22, 20 |
+| | New | 82, 99.71, 99.72 | 4,193, 215, 201 | 39, 6.4, 1.4 |
+| 2,400 | Old | 20, 12, 80 | Over 4,000 | 30 to 81 |
+| | New | 51, 14, 85 | Over 2,700 | 31 to 88 |
+
+With 1,400 robots, all processes together took 609 s of CPU time instead of 692 (medians). In the first two rounds of the larger fleets, the hypervisor withheld 230 to 500 s.
+The long gaps occur in the runs with late generators, but we did not match them to robots.
+Three runs with 2,400 robots, one of them new, had `silent_reset` violations. Their longest gaps lasted the whole run, so we suspect generators that fell 15 s behind and exited, whose robots the checker takes for running. That is not confirmed.
+
+The repeated surveys raised the overhead of a short run of a sparse robot with five gateways from 5.1 to 5.25 bytes per payload byte (three seeds).
