@@ -160,3 +160,8 @@ The long gaps occur in the runs with late generators, but we did not match them 
 Three runs with 2,400 robots, one of them new, had `silent_reset` violations. Their longest gaps lasted the whole run, so we suspect generators that fell 15 s behind and exited, whose robots the checker takes for running. That is not confirmed.
 
 The repeated surveys raised the overhead of a short run of a sparse robot with five gateways from 5.1 to 5.25 bytes per payload byte (three seeds).
+
+## The third series
+
+5. Does a power loss contradict a `delivered` with log format 4, for library endpoints and for gateway daemons with receipts? Does the check fail without `fdatasync`? One machine cannot drop the unsynced writes of one host among several. Seven small machines answer that.
+6. Do the targets of questions 2 and 3 hold once no machine's network is near its packet limit? 12,000 robots on 72 gateways answer that, with the same traffic.
