@@ -21,10 +21,10 @@ struct TakeoverProcess {
   takeover::RobotDirectory directory;
 };
 
-/// `stored_grant` must outlive the processes of the robot's host.
+/// `stored_lease` must outlive the processes of the robot's host.
 [[nodiscard]] std::unique_ptr<TestApplication> make_operated_robot_application(
     const ApplicationContext& context, api::InternalRobot& robot,
-    std::optional<takeover::StoredGrant>& stored_grant);
+    std::optional<takeover::StoredLease>& stored_lease);
 /// Must be called for the workers in the order of their indices.
 [[nodiscard]] std::unique_ptr<TestApplication> make_relay_application(
     const ApplicationContext& context, api::InternalGateway& gateway, TakeoverProcess& process);

@@ -229,7 +229,7 @@ void SimulatedHost::start_process() {
     SimulatedWorker& worker = workers_.emplace_back(
         id_,
         WorkerEnvironment{fleet_, shard_, disk, *recorders_[id_.incarnation], latest_epoch_ + 1,
-                          workers_.size(), monitors, takeover_, stored_grant_, membership_});
+                          workers_.size(), monitors, takeover_, stored_lease_, membership_});
     if (traffic_start_) {
       worker.get_application().start_traffic(*traffic_start_);
     }

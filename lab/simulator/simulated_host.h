@@ -87,7 +87,7 @@ class SimulatedHost {
   const FleetDefinition& fleet_;
   ShardContext& shard_;
   std::deque<SimulatedDisk> disks_;                     ///< Each worker has a log of its own.
-  std::optional<takeover::StoredGrant> stored_grant_;   ///< A robot's shared memory.
+  std::optional<takeover::StoredLease> stored_lease_;   ///< A robot's shared memory.
   std::shared_ptr<membership::Membership> membership_;  ///< Its text survives a restart.
   std::size_t applied_list_change_count_ = 0;
   application::TakeoverProcess takeover_;

@@ -157,7 +157,7 @@ void SimulatedWorker::open_robot(const WorkerEnvironment& environment,
   const application::ApplicationContext context{scenario, id_, shard_, environment.recorder};
   application_ =
       scenario.has_operator(id_.index)
-          ? application::make_operated_robot_application(context, *robot, environment.stored_grant)
+          ? application::make_operated_robot_application(context, *robot, environment.stored_lease)
           : application::make_robot_application(context, *robot);
   endpoint_ = std::move(robot);
 }

@@ -57,7 +57,7 @@ struct WorkerEnvironment {
   /// Shared by the workers of a gateway.
   std::shared_ptr<gateway::SharedMonitors> monitors;
   application::TakeoverProcess& takeover;
-  std::optional<mpdgram::takeover::StoredGrant>& stored_grant;
+  std::optional<mpdgram::takeover::StoredLease>& stored_lease;
   /// Of a robot or an operator. Null if the scenario has no gateway lists.
   std::shared_ptr<membership::Membership> membership;
 };

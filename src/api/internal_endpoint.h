@@ -176,7 +176,7 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   /// Returns the `missed` and `refused` that `robot` has reported on its current connection.
   [[nodiscard]] virtual DatagramCounters get_reported_counters(PeerId robot) const = 0;
 
-  /// See gateway::ServiceMonitor for these two.
+  /// States which channels have a working application. Call it periodically, on one worker.
   virtual void set_readiness(const ChannelReadiness& readiness) = 0;
   [[nodiscard]] virtual gateway::ServiceStates get_service_states() const = 0;
 };

@@ -24,9 +24,9 @@ Result<ControlMessage, Unsupported> decode_control_message(Payload bytes) {
   return message;
 }
 
-std::uint64_t get_session_digest(SessionId session) {
+std::uint64_t get_lease_id_digest(LeaseId lease_id) {
   const crypto::Digest digest =
-      crypto::compute_sha256({crypto::to_big_endian(static_cast<std::uint64_t>(session))});
+      crypto::compute_sha256({crypto::to_big_endian(static_cast<std::uint64_t>(lease_id))});
   return wire::ByteReader{digest}.read_integer<std::uint64_t>();
 }
 

@@ -104,16 +104,16 @@ struct SubstreamProgress {
 };
 
 /// A random identifier of one takeover of one robot.
-enum class SessionId : std::uint64_t {};
+enum class LeaseId : std::uint64_t {};
 
-/// Returns the sequence number that outcomes and logs have for a command. Sessions are random, so
+/// Returns the sequence number that outcomes and logs have for a command. Lease IDs are random, so
 /// no two takeovers share one. It stays within the 53 bits that every JSON parser reads exactly.
-[[nodiscard]] constexpr SequenceNumber get_command_sequence(SessionId session,
+[[nodiscard]] constexpr SequenceNumber get_command_sequence(LeaseId lease_id,
                                                             std::uint64_t number) {
-  return static_cast<std::uint64_t>(session) % (std::uint64_t{1} << 52U) + number;
+  return static_cast<std::uint64_t>(lease_id) % (std::uint64_t{1} << 52U) + number;
 }
-/// Lets the operator that has `session` recognize it, and reveals it to nobody else.
-[[nodiscard]] std::uint64_t get_session_digest(SessionId session);
+/// Lets the operator that has `lease_id` recognize it, and reveals it to nobody else.
+[[nodiscard]] std::uint64_t get_lease_id_digest(LeaseId lease_id);
 /// A random identifier of one run of a robot's process.
 enum class InstanceId : std::uint64_t {};
 /// Identifies a state directory's location on one host, from its boot to its shutdown.
@@ -150,7 +150,7 @@ constexpr wire::EnumRange<LeaseAction> get_enum_range(LeaseAction /*value*/) {
 
 /// What an operator knows of both directions of its takeover.
 struct OperatorState {
-  /// The deadlines of this many of the session's first commands have passed.
+  /// The deadlines of this many of the lease's first commands have passed.
   std::uint64_t expired_command_count = 0;
   /// The connection of the robot whose end the operator has not learned, or 0.
   Epoch robot_epoch = 0;
@@ -170,13 +170,13 @@ struct OperatorState {
 
 /// An operator's subscription to one robot. It is idempotent, and repeated.
 struct LeaseRequest {
-  SessionId session{};
+  LeaseId lease_id{};
   LeaseAction action = LeaseAction::query;
   /// From the latest status. `acquire` has no effect unless both are still the robot's.
   InstanceId instance{};
   std::uint32_t term = 0;
   bool is_supervisor = false;       ///< Set by the gateway.
-  std::uint64_t command_count = 0;  ///< The commands that the session has accepted.
+  std::uint64_t command_count = 0;  ///< The commands accepted under `lease_id`.
   bool is_command_route = false;    ///< Further commands may follow through this gateway.
   Milliseconds operator_rtt{};      ///< The round-trip time between the operator and this gateway.
   TakeoverHealth health;
@@ -197,7 +197,7 @@ struct LeaseRequest {
 
   [[nodiscard]] bool is_valid() const { return name.empty() || is_peer_name(name); }
   using Fields = wire::FieldList<
-      wire::Field<1, &LeaseRequest::session>, wire::Field<2, &LeaseRequest::action>,
+      wire::Field<1, &LeaseRequest::lease_id>, wire::Field<2, &LeaseRequest::action>,
       wire::Field<3, &LeaseRequest::instance>, wire::Field<4, &LeaseRequest::term>,
       wire::Field<5, &LeaseRequest::is_supervisor>, wire::Field<6, &LeaseRequest::command_count>,
       wire::Field<7, &LeaseRequest::is_command_route>, wire::Field<9, &LeaseRequest::operator_rtt>,
@@ -225,7 +225,7 @@ struct LeaseStatus {
   /// The connection from which only planned moves have led to the current one.
   Epoch first_epoch = 0;
   std::uint32_t term = 0;  ///< How many times the instance has granted the lease.
-  SessionId session{};     ///< 0 after a release, and for every other operator.
+  LeaseId lease_id{};      ///< 0 after a release, and for every other operator.
   Milliseconds remaining_time{};
   bool is_supervisor = false;
   /// How many of the holder's commands are in gaps.
@@ -250,8 +250,8 @@ struct LeaseStatus {
   std::uint32_t end_count = 0;
   LeaseEndReason end_reason = LeaseEndReason::unknown;  ///< Of the latest of those.
   std::optional<LinkQuality> link_quality;  ///< Twice a second, and when a path fails or returns.
-  /// Set by the gateway in place of `session`, for another key with the name `operator_name`.
-  std::uint64_t session_digest = 0;
+  /// Set by the gateway in place of `lease_id`, for another key with the name `operator_name`.
+  std::uint64_t lease_id_digest = 0;
   wire::UnknownFields unknown_fields;
 
   [[nodiscard]] bool is_valid() const {
@@ -259,7 +259,7 @@ struct LeaseStatus {
   }
   using Fields = wire::FieldList<
       wire::Field<1, &LeaseStatus::identity>, wire::Field<2, &LeaseStatus::has_duplicate>,
-      wire::Field<4, &LeaseStatus::term>, wire::Field<5, &LeaseStatus::session>,
+      wire::Field<4, &LeaseStatus::term>, wire::Field<5, &LeaseStatus::lease_id>,
       wire::Field<6, &LeaseStatus::remaining_time>, wire::Field<7, &LeaseStatus::is_supervisor>,
       wire::Field<8, &LeaseStatus::missed_command_count>,
       wire::Field<9, &LeaseStatus::uplink_lifetime>, wire::Field<10, &LeaseStatus::operator_name>,
@@ -269,20 +269,20 @@ struct LeaseStatus {
       wire::Field<18, &LeaseStatus::first_epoch>, wire::Field<19, &LeaseStatus::progress>,
       wire::Field<20, &LeaseStatus::command_progress>,
       wire::Field<21, &LeaseStatus::sequence_excess>, wire::Field<24, &LeaseStatus::link_quality>,
-      wire::Field<64, &LeaseStatus::session_digest>>;
+      wire::Field<64, &LeaseStatus::lease_id_digest>>;
 };
 
-/// An application datagram from an operator, through a gateway, to a robot. A session is a stream.
+/// An application datagram from an operator, through a gateway, to a robot. A lease is a stream.
 struct Command {
-  SessionId session{};
-  std::uint64_t number = 0;  ///< Counts the session's commands from 0, for outcomes and logs.
+  LeaseId lease_id{};
+  std::uint64_t number = 0;  ///< Counts the lease's commands from 0, for outcomes and logs.
   StreamHeader header;
   Payload payload;
   wire::UnknownFields unknown_fields;
 
   [[nodiscard]] bool is_valid() const { return payload.size() <= kMaxMessageSize; }
   using Fields =
-      wire::FieldList<wire::Field<1, &Command::session>, wire::Field<2, &Command::number>,
+      wire::FieldList<wire::Field<1, &Command::lease_id>, wire::Field<2, &Command::number>,
                       wire::Field<3, &Command::header>, wire::Field<4, &Command::payload>>;
 };
 

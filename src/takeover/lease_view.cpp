@@ -14,7 +14,7 @@ bool LeaseView::apply_status(TimePoint send_time, const LeaseStatus& status) {
 bool LeaseView::set_holder(const LeaseStatus& status) {
   const bool has_changed = is_change(status);
   holder_name_ = status.is_held() ? status.operator_name : "";
-  session_ = status.is_held() ? status.session : SessionId{};
+  lease_id_ = status.is_held() ? status.lease_id : LeaseId{};
   is_supervisor_ = status.is_held() && status.is_supervisor;
   if (has_changed) {
     handle_change_({holder_name_});
@@ -43,7 +43,7 @@ void LeaseView::log_status(const LeaseStatus& status) {
     const LoggedHolder& holder = *logged_holder_;
     const bool is_same_instance = status.identity.instance == holder.instance;
     const bool is_same_holder =
-        status.operator_name == holder.name && status.session == holder.session;
+        status.operator_name == holder.name && status.lease_id == holder.lease_id;
     // A status can be overtaken, and one that is not held here may still be held at the robot.
     if (is_same_instance && (status.end_count < holder.end_count ||
                              (status.end_count == holder.end_count && is_same_holder))) {
@@ -63,7 +63,7 @@ void LeaseView::log_status(const LeaseStatus& status) {
   if (!logged_holder_) {
     log_change(name, status.is_supervisor, std::nullopt);
   }
-  logged_holder_ = {name, status.session, status.is_supervisor, status.identity.instance,
+  logged_holder_ = {name, status.lease_id, status.is_supervisor, status.identity.instance,
                     status.end_count};
 }
 

@@ -26,7 +26,7 @@ class LeaseView {
         handle_record_(std::move(handle_record)) {}
 
   /// Applies `status`, which the robot sent at or after `send_time`. Returns true if the lease has
-  /// ended or has passed to another session.
+  /// ended or has another ID.
   bool apply_status(TimePoint send_time, const LeaseStatus& status);
   /// Returns true if this call ends the view. The robot may have seen a later renewal, so the end
   /// is logged only with its next status.
@@ -39,14 +39,14 @@ class LeaseView {
 
   /// Returns what apply_status would.
   [[nodiscard]] bool is_change(const LeaseStatus& status) const {
-    return status.is_held() ? status.operator_name != holder_name_ || status.session != session_
-                            : !holder_name_.empty() || session_ != SessionId{};
+    return status.is_held() ? status.operator_name != holder_name_ || status.lease_id != lease_id_
+                            : !holder_name_.empty() || lease_id_ != LeaseId{};
   }
   [[nodiscard]] const std::string& get_robot_name() const { return robot_name_; }
   /// Returns an empty string if nobody holds the lease.
   [[nodiscard]] const std::string& get_holder_name() const { return holder_name_; }
-  [[nodiscard]] bool is_held_by(SessionId session) const {
-    return !holder_name_.empty() && session == session_;
+  [[nodiscard]] bool is_held_by(LeaseId lease_id) const {
+    return !holder_name_.empty() && lease_id == lease_id_;
   }
   /// Returns true until the robot states the end of the latest lease, or forget_lease is called.
   [[nodiscard]] bool awaits_end() const { return logged_holder_.has_value(); }
@@ -56,7 +56,7 @@ class LeaseView {
   /// A holder whose acquisition is logged, and whose end is not.
   struct LoggedHolder {
     std::string name;
-    SessionId session{};
+    LeaseId lease_id{};
     bool is_supervisor = false;
     InstanceId instance{};
     std::uint32_t end_count = 0;  ///< Of `instance`, while it held the lease.
@@ -70,7 +70,7 @@ class LeaseView {
   LeaseHandler handle_change_;
   RecordHandler handle_record_;
   std::string holder_name_;
-  SessionId session_{};
+  LeaseId lease_id_{};
   bool is_supervisor_ = false;
   TimePoint expiry_;
   std::optional<LoggedHolder> logged_holder_;

@@ -15,7 +15,7 @@ TEST_F(JoinTest, OpensSubflowsAndCarriesDatagramsBothWays) {
 }
 
 TEST(ConnectionSizeTest, ThreeSubflowsNeedAtMost16KiBBesidesTheTransfer) {
-  EXPECT_LE(sizeof(Connection) - sizeof(Transfer) + 3 * sizeof(Path), 16U * 1024);
+  EXPECT_LE(sizeof(Connection) - sizeof(Transfer) + 3 * sizeof(MultipathSubflow), 16U * 1024);
 }
 
 TEST_F(JoinTest, SendsNeitherJoinNorDataBeforeFourthPacket) {

@@ -6,7 +6,7 @@
 
 #include "base/peer_name.h"
 #include "daemon/support.h"
-#include "daemon/takeover/grant_memory.h"
+#include "daemon/takeover/lease_memory.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -26,30 +26,30 @@ TEST_F(RobotIdentityTest, InstallationSurvivesEmptyDirectoryButNotCopy) {
   EXPECT_NE(make_robot_identity(copy).value().installation, first.installation);
 }
 
-TEST_F(RobotIdentityTest, GrantMemoryKeepsLatestGrantOfItsInstallation) {
+TEST_F(RobotIdentityTest, LeaseMemoryKeepsLatestGrantOfItsInstallation) {
   const auto installation = make_robot_identity(get_directory()).value().installation;
-  const takeover::StoredGrant grant{takeover::SessionId{7}, std::string(kMaxPeerNameSize, 's'),
-                                    true, TimePoint{std::chrono::seconds{5}}};
-  GrantMemory{installation}.store_grant(takeover::StoredGrant{takeover::SessionId{6}, "alice"});
-  GrantMemory{installation}.store_grant(grant);
-  EXPECT_EQ(GrantMemory{installation}.load_grant(), grant);
-  EXPECT_EQ(GrantMemory{takeover::InstallationId{1}}.load_grant(), std::nullopt);
-  GrantMemory{installation}.store_grant(std::nullopt);
-  EXPECT_EQ(GrantMemory{installation}.load_grant(), std::nullopt);
+  const takeover::StoredLease grant{takeover::LeaseId{7}, std::string(kMaxPeerNameSize, 's'), true,
+                                    TimePoint{std::chrono::seconds{5}}};
+  LeaseMemory{installation}.store_lease(takeover::StoredLease{takeover::LeaseId{6}, "alice"});
+  LeaseMemory{installation}.store_lease(grant);
+  EXPECT_EQ(LeaseMemory{installation}.load_lease(), grant);
+  EXPECT_EQ(LeaseMemory{takeover::InstallationId{1}}.load_lease(), std::nullopt);
+  LeaseMemory{installation}.store_lease(std::nullopt);
+  EXPECT_EQ(LeaseMemory{installation}.load_lease(), std::nullopt);
 }
 
-TEST_F(RobotIdentityTest, GrantMemoryReadsRecordOfRelease040) {
+TEST_F(RobotIdentityTest, LeaseMemoryReadsRecordOfRelease040) {
   const auto installation = make_robot_identity(get_directory()).value().installation;
-  // The session, the name, the role and the expiry, as that release's robot has written them.
+  // The lease ID, the name, the role and the expiry, as that release's robot has written them.
   const std::string record =
       boost::algorithm::unhex(std::string{"b706398c1506cf8b00000005616c6963650000000216c0f7c780"});
   std::ofstream{
       fmt::format("/dev/shm/mpdgram-lease-{:016x}", static_cast<std::uint64_t>(installation))}
       << record;
-  EXPECT_EQ(GrantMemory{installation}.load_grant(),
-            (takeover::StoredGrant{takeover::SessionId{0xB706'398C'1506'CF8B}, "alice", false,
+  EXPECT_EQ(LeaseMemory{installation}.load_lease(),
+            (takeover::StoredLease{takeover::LeaseId{0xB706'398C'1506'CF8B}, "alice", false,
                                    TimePoint{std::chrono::milliseconds{2'296'750}}}));
-  GrantMemory{installation}.store_grant(std::nullopt);
+  LeaseMemory{installation}.store_lease(std::nullopt);
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ class Harness final : WorkerBus {
  public:
   Harness() {
     require(client_.set_observing(PeerId{}, "r", true) &&
-            client_.acquire_lease(PeerId{}, "r", SessionId{1}));
+            client_.acquire_lease(PeerId{}, "r", LeaseId{1}));
   }
 
   void run_step(std::uint8_t action, Payload bytes) {
@@ -137,7 +137,7 @@ class Harness final : WorkerBus {
     require(std::exchange(stream_position_, position) < position);
   }};
   LeaseServer server_{
-      {.store_grant = [](const auto& /*grant*/) {}}, robot_.get_endpoint(), robot_host_};
+      {.store_lease = [](const auto& /*grant*/) {}}, robot_.get_endpoint(), robot_host_};
   Relay relay_{*gateway_, *this, gateway_host_};
   OperatorStation client_{{}, station_.get_endpoint(), operator_host_};
 };

@@ -9,7 +9,7 @@ namespace {
 /// An operator's commands reach a robot whose previous process has granted the lease.
 class CommandGapTest : public testing::Test {
  protected:
-  static constexpr SessionId kHolderSession{7};
+  static constexpr LeaseId kHolderLeaseId{7};
   static constexpr InstanceId kInstance{5};
   /// It counts the round trips of both legs, so it exceeds the true age.
   static constexpr Duration kAgeBound = 100ms;
@@ -20,7 +20,7 @@ class CommandGapTest : public testing::Test {
     const StreamHeader header = stream.make_headers(now, RouteId{}, {}, 1).front();
     stream.record_batch(now, RouteId{}, {}, 1);
     return encode_control_message(
-        Command{kHolderSession, header.index, header, to_payload("drive")});
+        Command{kHolderLeaseId, header.index, header, to_payload("drive")});
   }
   void receive_message(const EncodedMessage& message) {
     server.handle_delivery(
@@ -30,7 +30,7 @@ class CommandGapTest : public testing::Test {
   /// Lets the robot receive a request, and returns the number of Gap events so far.
   [[nodiscard]] std::ptrdiff_t count_gaps_after_request() {
     receive_message(encode_control_message(
-        LeaseRequest{.session = kHolderSession, .action = LeaseAction::renew, .name = "alice"}));
+        LeaseRequest{.lease_id = kHolderLeaseId, .action = LeaseAction::renew, .name = "alice"}));
     return std::ranges::count_if(
         host.events, [](const Event& event) { return std::holds_alternative<Gap>(event.detail); });
   }
@@ -40,8 +40,8 @@ class CommandGapTest : public testing::Test {
   OfflineRobot robot{now};
   FakeHost host;
   LeaseServer server{{.identity = {kInstance},
-                      .previous_grant = StoredGrant{kHolderSession, "alice", false, now + 3s},
-                      .store_grant = [](const auto& /*grant*/) {}},
+                      .previous_lease = StoredLease{kHolderLeaseId, "alice", false, now + 3s},
+                      .store_lease = [](const auto& /*grant*/) {}},
                      robot.get_endpoint(),
                      host};
   StreamSender stream;
@@ -51,7 +51,7 @@ TEST_F(CommandGapTest, LogsNoGapForCommandsThatPreviousProcessMayHaveGot) {
   // The first request has passed for newer than this process, but names the previous one.
   now += 2 * kAgeBound;
   for (const std::uint64_t command_count : {10U, 20U, 30U}) {
-    LeaseRequest request{.session = kHolderSession, .action = LeaseAction::renew, .name = "alice"};
+    LeaseRequest request{.lease_id = kHolderLeaseId, .action = LeaseAction::renew, .name = "alice"};
     request.instance = command_count == 10 ? InstanceId{4} : kInstance;
     request.command_count = request.state.expired_command_count = command_count;
     receive_message(encode_control_message(request));
@@ -65,7 +65,7 @@ TEST_F(CommandGapTest, LogsNoGapForCommandsThatPreviousProcessMayHaveGot) {
       gaps.emplace_back(commands->first_sequence, commands->count);
     }
   }
-  EXPECT_THAT(gaps, ElementsAre(testing::Pair(get_command_sequence(kHolderSession, 20), 10U)));
+  EXPECT_THAT(gaps, ElementsAre(testing::Pair(get_command_sequence(kHolderLeaseId, 20), 10U)));
 }
 
 TEST_F(CommandGapTest, LostControlMessageIsNoGap) {

@@ -13,7 +13,7 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
   const std::vector<std::pair<ControlMessage, std::string>> cases{
       {Unsupported{3, {ErrorKind::unknown_field, 9}, {1, 2, 3}},
        "00 0403 0904 0402 0809 0d03010203"},
-      {LeaseRequest{SessionId{7},
+      {LeaseRequest{LeaseId{7},
                     LeaseAction::release,
                     InstanceId{5},
                     4,
@@ -39,7 +39,7 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
                    true,
                    2,
                    3,
-                   SessionId{7},
+                   LeaseId{7},
                    258ms,
                    true,
                    6,
@@ -58,7 +58,7 @@ TEST(ControlMessageTest, HasDocumentedEncoding) {
        "3d0106 4003 4402 4802 4d06 0407 0808 0c01 5104 0403 0804 5409"},
       {LeaseStatus{.link_quality = LinkQuality{.paths = {{"a", PathStatus::failed, 5us}}}},
        "02 610a 0508 050161 0807 0c904e"},
-      {Command{SessionId{7}, 6, {3, 2, 5, 4, true, true}, to_payload("p")},
+      {Command{LeaseId{7}, 6, {3, 2, 5, 4, true, true}, to_payload("p")},
        "03 0407 0806 0d0e 0403 0802 0c05 1004 1401 1801 1c01 110170"},
       {RelayedMessage{5, to_payload("p"), "r"}, "04 0405 090170 0d0172"},
       {RelayedReset{5, {ResetReason::timeout, true}, "r"}, "05 0405 0904 0402 0801 0d0172"},
@@ -108,7 +108,7 @@ TEST(ControlMessageTest, UnknownMissCauseIsOtherAndIsForwarded) {
 TEST(ControlMessageTest, LargestHeadersLeaveSpaceForLargestPayloadOfApplication) {
   const std::vector<std::byte> payload(std::size_t{256} * 1024);
   const StreamHeader header{254, UINT16_MAX, kMaxStreamIndex - 1, kMaxStreamIndex - 1};
-  const Command command{SessionId{UINT64_MAX}, UINT64_MAX, header, payload};
+  const Command command{LeaseId{UINT64_MAX}, UINT64_MAX, header, payload};
   const RelayedDatagram datagram{StreamId{UINT64_MAX}, header, payload, UINT32_MAX};
   EXPECT_LE(encode_control_message(command).size(), kMaxMessageSize);
   EXPECT_LE(encode_control_message(datagram).size(), kMaxMessageSize);

@@ -10,9 +10,9 @@ namespace {
 
 constexpr RobotIdentity kIdentity{InstanceId{11}, InstallationId{21}};
 
-LeaseRequest make_request(std::uint64_t session, std::string_view name,
+LeaseRequest make_request(std::uint64_t lease_id, std::string_view name,
                           LeaseAction action = LeaseAction::acquire) {
-  return {.session = SessionId{session},
+  return {.lease_id = LeaseId{lease_id},
           .action = action,
           .instance = kIdentity.instance,
           .is_supervisor = name.starts_with("supervisor"),
@@ -45,13 +45,13 @@ TEST_F(LeaseTest, ExcludesSecondOperatorUntilExpiry) {
   EXPECT_EQ(apply_request(2s, kAliceRequest), "alice");
   EXPECT_EQ(apply_request(5s - 1ns, kBobRequest), "alice");
   EXPECT_EQ(apply_request(5s, kBobRequest), "bob");
-  EXPECT_FALSE(lease.admit_command(kStart + 5s, {kAliceRequest.session}));
+  EXPECT_FALSE(lease.admit_command(kStart + 5s, {kAliceRequest.lease_id}));
 }
 
-TEST_F(LeaseTest, ExcludesSecondSessionOfSameOperator) {
+TEST_F(LeaseTest, ExcludesSecondLeaseIdOfSameOperator) {
   apply_request(0s, kAliceRequest);
   apply_request(1s, make_request(9, "alice"));
-  EXPECT_TRUE(lease.admit_command(kStart + 1s, {kAliceRequest.session}));
+  EXPECT_TRUE(lease.admit_command(kStart + 1s, {kAliceRequest.lease_id}));
   EXPECT_FALSE(lease.is_held(kStart + 3s));
 }
 
@@ -84,10 +84,10 @@ TEST_F(LeaseTest, PreemptionOutlastsSupervisor) {
   EXPECT_EQ(apply_request(1s, kAliceRenewal), "");
   EXPECT_EQ(apply_request(1s, kAliceRequest, 0), "");
   EXPECT_EQ(lease.get_status(kStart + 1s).operator_name, "supervisor-1");
-  EXPECT_EQ(lease.get_stored_grant(kStart), std::nullopt);
+  EXPECT_EQ(lease.get_stored_lease(kStart), std::nullopt);
 }
 
-TEST_F(LeaseTest, RenewsExpiredLeaseUnlessAnotherSessionHasHeldIt) {
+TEST_F(LeaseTest, RenewsExpiredLeaseUnlessAnotherLeaseIdHasHeldIt) {
   apply_request(0s, kAliceRequest);
   EXPECT_EQ(apply_request(10s, kAliceRenewal), "alice");
   apply_request(20s, kBobRequest);
@@ -104,28 +104,28 @@ TEST_F(LeaseTest, LatestHolderComesFirstAfterOutageOfRobot) {
 TEST_F(LeaseTest, NextProcessContinuesOnlyLatestGrant) {
   apply_request(0s, kAliceRequest);
   apply_request(1s, kSupervisorRequest);
-  const StoredGrant grant = lease.get_stored_grant(kStart).value();
+  const StoredLease grant = lease.get_stored_lease(kStart).value();
   lease = {kIdentity, 3s};
   EXPECT_EQ(apply_request(2s, kAliceRenewal), "");
-  lease.restore_grant(kStart + 2s, grant);
-  EXPECT_TRUE(lease.admit_command(kStart + 2s, {kSupervisorRequest.session}));
+  lease.restore_lease(kStart + 2s, grant);
+  EXPECT_TRUE(lease.admit_command(kStart + 2s, {kSupervisorRequest.lease_id}));
   EXPECT_EQ(apply_request(2s, kBobRequest), "supervisor-1");
   EXPECT_EQ(apply_request(9s, kAliceRenewal), "");
 }
 
 TEST_F(LeaseTest, NextProcessDoesNotReviveLeaseWithinRoundingOfExpiry) {
   apply_request(1ms, kAliceRequest);
-  const StoredGrant grant = lease.get_stored_grant(kStart + 3010ms).value();
+  const StoredLease grant = lease.get_stored_lease(kStart + 3010ms).value();
   lease = {kIdentity, 3s};
-  lease.restore_grant(kStart + 3020ms, grant);
+  lease.restore_lease(kStart + 3020ms, grant);
   EXPECT_FALSE(lease.is_held(kStart + 3020ms));
 }
 
 TEST_F(LeaseTest, NextProcessDoesNotProlongLease) {
   apply_request(0s, kAliceRequest);
-  const StoredGrant grant = lease.get_stored_grant(kStart).value();
+  const StoredLease grant = lease.get_stored_lease(kStart).value();
   lease = {kIdentity, 3s};
-  lease.restore_grant(kStart + 2s, grant);
+  lease.restore_lease(kStart + 2s, grant);
   EXPECT_TRUE(lease.is_held(kStart + 3s - 1ns));
   EXPECT_FALSE(lease.is_held(kStart + 3250ms));
   EXPECT_EQ(apply_request(10s, kAliceRenewal), "alice");
@@ -156,25 +156,25 @@ TEST_F(LeaseTest, SupervisorPreemptsOperatorButNoSupervisor) {
   apply_request(0s, kAliceRequest);
   EXPECT_EQ(apply_request(1s, make_request(3, "supervisor-1", LeaseAction::query)), "alice");
   EXPECT_EQ(apply_request(1s, make_request(3, "supervisor-1")), "supervisor-1");
-  EXPECT_FALSE(lease.admit_command(kStart + 1s, {kAliceRequest.session}));
+  EXPECT_FALSE(lease.admit_command(kStart + 1s, {kAliceRequest.lease_id}));
   EXPECT_EQ(apply_request(1s, kAliceRequest), "supervisor-1");
   EXPECT_EQ(apply_request(1s, make_request(4, "supervisor-2")), "supervisor-1");
 }
 
 const LeaseStatus kHeldByAlice{
-    .session = kAliceRequest.session, .remaining_time = 3s, .operator_name = "alice"};
+    .lease_id = kAliceRequest.lease_id, .remaining_time = 3s, .operator_name = "alice"};
 const LeaseStatus kHeldByBob{
-    .session = kBobRequest.session, .remaining_time = 3s, .operator_name = "bob"};
+    .lease_id = kBobRequest.lease_id, .remaining_time = 3s, .operator_name = "bob"};
 
-TEST(LeaseViewTest, ReportsEachChangeOfSessionOnce) {
+TEST(LeaseViewTest, ReportsEachChangeOfLeaseIdOnce) {
   std::vector<std::string> holders;
   FakeHost host;
   LeaseView view{host, "r1",
                  [&](const LeaseChange& change) { holders.push_back(change.operator_name); }};
-  LeaseStatus second_session = kHeldByAlice;
-  second_session.session = SessionId{9};
+  LeaseStatus second_lease_id = kHeldByAlice;
+  second_lease_id.lease_id = LeaseId{9};
   for (const LeaseStatus& status :
-       {LeaseStatus{}, kHeldByAlice, kHeldByAlice, second_session, kHeldByBob}) {
+       {LeaseStatus{}, kHeldByAlice, kHeldByAlice, second_lease_id, kHeldByBob}) {
     view.apply_status(kStart, status);
   }
   EXPECT_FALSE(view.expire_lease(kStart + 2s));
@@ -187,11 +187,11 @@ class LeaseEndTest : public LeaseTest {
   /// Shows the view the status at `kStart + time`, whose stated send time is `error` too early.
   void show_status(Duration time, Duration error = {}) {
     LeaseStatus status = lease.get_status(kStart + time);
-    status.session = withholds_session ? SessionId{} : status.session;
+    status.lease_id = withholds_lease_id ? LeaseId{} : status.lease_id;
     view.apply_status(kStart + time - error, status);
   }
 
-  bool withholds_session = false;
+  bool withholds_lease_id = false;
   std::vector<std::string> details;
   FakeHost host;
   LeaseView view{host, "r1", [](const LeaseChange& /*change*/) {},
@@ -221,7 +221,7 @@ TEST_F(LeaseEndTest, ExpiryIsNoReleaseIfNextOperatorAcquiresAtOnce) {
 }
 
 TEST_F(LeaseEndTest, WaitingOperatorDistinguishesExpiryFromRelease) {
-  withholds_session = true;
+  withholds_lease_id = true;
   apply_request(0s, kAliceRequest);
   show_status(0s);
   show_status(3s, 20ms);
@@ -245,7 +245,7 @@ TEST_F(LeaseEndTest, ReleaseAndPreemptionJustBeforeExpiryAreNoExpiry) {
 }
 
 TEST_F(LeaseEndTest, ReleaseJustBeforeNextAcquisitionIsNoExpiry) {
-  withholds_session = true;
+  withholds_lease_id = true;
   apply_request(0s, kAliceRequest);
   show_status(0s);
   apply_request(3s - 2ms, kAliceRelease);
@@ -295,10 +295,10 @@ TEST(LeaseServerTest, ReportsExpiryWhileNoProcessRanOnce) {
   TimePoint now = kStart;
   OfflineRobot robot{now};
   FakeHost host;
-  std::optional stored_grant{StoredGrant{kAliceRequest.session, "alice", false, now + 3s}};
+  std::optional stored_lease{StoredLease{kAliceRequest.lease_id, "alice", false, now + 3s}};
   const auto run_process = [&] {
-    LeaseServer server{{.previous_grant = stored_grant,
-                        .store_grant = [&](const auto& grant) { stored_grant = grant; }},
+    LeaseServer server{{.previous_lease = stored_lease,
+                        .store_lease = [&](const auto& grant) { stored_lease = grant; }},
                        robot.get_endpoint(),
                        host};
     server.handle_tick(now);
@@ -316,7 +316,7 @@ class LeaseClientTest : public testing::Test {
   FakeHost host;
   LeaseView view{host, "r1", [](const LeaseChange& /*change*/) {}};
   std::string failure;
-  LeaseClient client{host, kAliceRequest.session, view, kStart + 5s, failure};
+  LeaseClient client{host, kAliceRequest.lease_id, view, kStart + 5s, failure};
 };
 
 TEST_F(LeaseClientTest, FailsWithBlockingReasonAtAcquireDeadline) {
@@ -350,10 +350,10 @@ TEST_F(LeaseClientTest, FailsIfLeasePassesToAnotherOperator) {
   EXPECT_THAT(failure, HasSubstr("passed to operator bob"));
 }
 
-TEST_F(LeaseClientTest, ReportsRenameIfGatewayWithholdsSessionOfSameGrant) {
+TEST_F(LeaseClientTest, ReportsRenameIfGatewayWithholdsLeaseIdOfSameGrant) {
   LeaseStatus status = kHeldByAlice;
   client.handle_status(kStart, kStart, status);
-  status.session = {};
+  status.lease_id = {};
   client.handle_status(kStart, kStart, status);
   EXPECT_THAT(failure, HasSubstr("a gateway has another name"));
 }
@@ -361,7 +361,7 @@ TEST_F(LeaseClientTest, ReportsRenameIfGatewayWithholdsSessionOfSameGrant) {
 TEST_F(LeaseClientTest, ReportsNoRenameForLaterGrantToSameName) {
   LeaseStatus status = kHeldByAlice;
   client.handle_status(kStart, kStart, status);
-  status.session = {};
+  status.lease_id = {};
   ++status.term;
   client.handle_status(kStart + 9s, kStart + 9s, status);
   EXPECT_THAT(failure, HasSubstr("passed to operator alice"));

@@ -86,7 +86,7 @@ class OperatorStationTest : public testing::Test {
 
   static std::string get_name(PeerId robot) { return fmt::format("r{}", get_home(robot)); }
   static std::uint32_t get_home(PeerId robot) { return static_cast<std::uint32_t>(robot); }
-  static SessionId get_session(PeerId robot) { return SessionId{100 + get_home(robot)}; }
+  static LeaseId get_lease_id(PeerId robot) { return LeaseId{100 + get_home(robot)}; }
 
   void receive_message(std::uint32_t link, const ControlMessage& message) {
     const EncodedMessage bytes = encode_control_message(message);
@@ -102,7 +102,7 @@ class OperatorStationTest : public testing::Test {
   }
   void receive_grant(PeerId robot) {
     receive_status(robot,
-                   {.session = get_session(robot), .remaining_time = 3s, .operator_name = "a"});
+                   {.lease_id = get_lease_id(robot), .remaining_time = 3s, .operator_name = "a"});
   }
   /// Every gateway but `silent_link` answers.
   void answer_lookup(PeerId robot, std::uint32_t silent_link = kGatewayCount) {
@@ -114,7 +114,7 @@ class OperatorStationTest : public testing::Test {
     receive_status(robot);
   }
   void acquire_lease(PeerId robot) {
-    ASSERT_TRUE(station.acquire_lease(robot, get_name(robot), get_session(robot)));
+    ASSERT_TRUE(station.acquire_lease(robot, get_name(robot), get_lease_id(robot)));
   }
   void observe_robot(PeerId robot) {
     ASSERT_TRUE(station.set_observing(robot, get_name(robot), true));
@@ -186,7 +186,8 @@ class RecoveryLogTest : public OperatorStationTest {
 
   /// The robot confirms the lease before each tick, and has missed `missed_count` commands.
   void run_ticks(int tick_count, std::uint32_t missed_count) {
-    LeaseStatus status{.session = get_session(kFirst), .remaining_time = 3s, .operator_name = "a"};
+    LeaseStatus status{
+        .lease_id = get_lease_id(kFirst), .remaining_time = 3s, .operator_name = "a"};
     status.missed_command_count = missed_count;
     for (int index = 0; index < tick_count; ++index) {
       receive_status(kFirst, status);
@@ -277,14 +278,14 @@ TEST_F(OperatorStationTest, SwitchToObservedRobotAcquiresAtOnceAndReleasesPrevio
   receive_grant(kSecond);
   EXPECT_FALSE(send_command(kFirst));
   ASSERT_TRUE(send_command(kSecond));
-  EXPECT_EQ(decode_message_as<Command>(endpoint.messages.back().bytes).value().session,
-            get_session(kSecond));
+  EXPECT_EQ(decode_message_as<Command>(endpoint.messages.back().bytes).value().lease_id,
+            get_lease_id(kSecond));
 }
 
 TEST_F(OperatorStationTest, SecondTakeoverOfRobotWaitsForReleaseOfFirst) {
   drive_robot(kFirst);
   station.release_lease();
-  ASSERT_TRUE(station.acquire_lease(kFirst, "r1", SessionId{9}));
+  ASSERT_TRUE(station.acquire_lease(kFirst, "r1", LeaseId{9}));
   receive_grant(kFirst);
   run_tick();
   EXPECT_THAT(take_requests(kFirst), testing::Each(Pair(testing::_, LeaseAction::release)));
@@ -403,12 +404,12 @@ TEST_F(OperatorStationTest, OnlyRefusalThatFollowsLossOfAllGatewaysEndsTakeover)
   EXPECT_EQ(list_events<AccessChange>(kFirst).back().lease, AccessState::none);
 }
 
-TEST_F(OperatorStationTest, HolderRecognizesDigestOfItsSessionAndNoOther) {
+TEST_F(OperatorStationTest, HolderRecognizesDigestOfItsLeaseIdAndNoOther) {
   drive_robot(kFirst);
   for (const PeerId robot : {kFirst, kSecond}) {
     receive_status(kFirst, {.remaining_time = 3s,
                             .operator_name = "a",
-                            .session_digest = get_session_digest(get_session(robot))});
+                            .lease_id_digest = get_lease_id_digest(get_lease_id(robot))});
     EXPECT_EQ(send_command(kFirst).has_value(), robot == kFirst);
   }
 }

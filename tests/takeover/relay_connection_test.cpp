@@ -17,7 +17,7 @@ TEST_F(RelayTest, OpensChannelsOfRobotThatRestartsWithoutLeaseRecord) {
   EXPECT_TRUE(robot_relay.is_channel_open(kRobot, 1));
 }
 
-TEST_F(RelayTest, RelaysDatagramsThatPrecedeFirstStatusOnlyIfItNamesTheSession) {
+TEST_F(RelayTest, RelaysDatagramsThatPrecedeFirstStatusOnlyIfItNamesTheLeaseId) {
   for (const bool is_selected_robot : {false, true}) {
     handle_event({kRobot, is_selected_robot ? 3U : 2U, Connected{}});
     receive_message(kAlice, make_renewal());
@@ -30,7 +30,7 @@ TEST_F(RelayTest, RelaysDatagramsThatPrecedeFirstStatusOnlyIfItNamesTheSession) 
 
 TEST_F(RelayTest, TellsOperatorOfResetAfterLeaseHasExpired) {
   receive_message(kAlice, make_renewal());
-  receive_message(kRobot, LeaseStatus{.session = kSession, .operator_name = "alice"});
+  receive_message(kRobot, LeaseStatus{.lease_id = kLeaseId, .operator_name = "alice"});
   handle_event({kRobot, 1, Reset{ResetReason::timeout}});
   run_workers();
   EXPECT_EQ(operator_side.list_messages<RelayedReset>().at(0).reset.reason, ResetReason::timeout);
@@ -53,12 +53,12 @@ TEST_F(RelayTest, EndsLeaseBeforeReset) {
 
 TEST_F(RelayTest, ForwardsCommandsWithoutStatusesAfterRobotHasLeft) {
   receive_message(kAlice, make_renewal());
-  receive_message(kRobot,
-                  LeaseStatus{.session = kSession, .remaining_time = 1s, .operator_name = "alice"});
+  receive_message(
+      kRobot, LeaseStatus{.lease_id = kLeaseId, .remaining_time = 1s, .operator_name = "alice"});
   robot_side.departed_robot = kRobot;
   robot_relay.send_notices();
   robot_relay.handle_tick(kStart + 2s);
-  receive_message(kAlice, Command{kSession});
+  receive_message(kAlice, Command{kLeaseId});
   EXPECT_EQ(robot_side.list_messages<Command>().size(), 1);
 }
 

@@ -17,12 +17,12 @@ TEST_F(RelayTest, ForwardsWhatArrivesOfEachFrameAsOneBatch) {
 
 TEST_F(RelayTest, NextRequestEndsBatchOfCommandsWhoseEndWasNeverSent) {
   grant_lease_to_alice();
-  const EncodedMessage bytes = encode_control_message(Command{kSession});
+  const EncodedMessage bytes = encode_control_message(Command{kLeaseId});
   Delivery delivery = make_delivery(kAlice, kControlChannel, bytes);
   delivery.ends_batch = false;
   handle_delivery(delivery);
   receive_message(kAlice, make_acquisition());
-  EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().session, kSession);
+  EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().lease_id, kLeaseId);
 }
 
 TEST_F(RelayTest, DropsBatchOnFullLinkAndTellsRobot) {
@@ -158,7 +158,7 @@ TEST_F(RelayTest, SettlesCommandWithOutcomeOfSecondLeg) {
        {std::pair{Outcome::delivered, Disposition::delivered},
         {Outcome::unknown, Disposition::relayed},
         {Outcome::refused, Disposition::dropped}}) {
-    receive_message(kAlice, Command{kSession});
+    receive_message(kAlice, Command{kLeaseId});
     EXPECT_THAT(receiver.dispositions, IsEmpty());
     handle_event(
         {kRobot, 1,
@@ -171,7 +171,7 @@ TEST_F(RelayTest, SettlesCommandWithOutcomeOfSecondLeg) {
 
 TEST_F(RelayTest, CommandWithoutOutcomeOfSecondLegBecomesUnknown) {
   grant_lease_to_alice();
-  receive_message(kAlice, Command{kSession});
+  receive_message(kAlice, Command{kLeaseId});
   operator_relay.handle_tick(kStart + 3s);
   EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::unknown));
 }
@@ -179,7 +179,7 @@ TEST_F(RelayTest, CommandWithoutOutcomeOfSecondLegBecomesUnknown) {
 TEST_F(RelayTest, ReportsRefusalsOfBothLegsToOperator) {
   grant_lease_to_alice();
   robot_side.is_refusing = operator_side.is_refusing = true;
-  receive_message(kAlice, Command{kSession});
+  receive_message(kAlice, Command{kLeaseId});
   receive_uplink(kRobot, "frame");
   receive_message(kAlice, make_acquisition());
   operator_side.is_refusing = false;

@@ -13,12 +13,12 @@ inline constexpr PeerId kAlice{2};
 inline constexpr PeerId kBob{3};
 inline constexpr PeerId kSupervisor{4};
 inline constexpr PeerId kObserver{5};
-inline constexpr SessionId kSession{7};
+inline constexpr LeaseId kLeaseId{7};
 inline const LeaseStatus kGrantToAlice{
-    .session = kSession, .remaining_time = 3s, .operator_name = "alice"};
+    .lease_id = kLeaseId, .remaining_time = 3s, .operator_name = "alice"};
 
-inline LeaseRequest make_acquisition(SessionId session = kSession) {
-  return {.session = session, .action = LeaseAction::acquire, .name = "r1", .read_channels = {2}};
+inline LeaseRequest make_acquisition(LeaseId lease_id = kLeaseId) {
+  return {.lease_id = lease_id, .action = LeaseAction::acquire, .name = "r1", .read_channels = {2}};
 }
 
 inline LeaseRequest make_renewal() {

@@ -29,7 +29,7 @@ class RelayGrantTest : public RelayTest {
     receive_message(kRobot, kGrantToAlice);
   }
   [[nodiscard]] bool is_command_forwarded(PeerId peer) {
-    receive_message(peer, Command{.session = kSession, .payload = to_payload("drive")});
+    receive_message(peer, Command{.lease_id = kLeaseId, .payload = to_payload("drive")});
     return !robot_side.list_messages<Command>().empty();
   }
   [[nodiscard]] bool is_uplink_forwarded() {
@@ -62,16 +62,16 @@ TEST_F(RelayGrantTest, HolderWhoseGrantHasEndedMayDoNothing) {
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
-TEST_F(RelayGrantTest, OtherKeysWithHoldersNameLearnNoSessionAndDisturbNothing) {
+TEST_F(RelayGrantTest, OtherKeysWithHoldersNameLearnNoLeaseIdAndDisturbNothing) {
   grant_lease_to_first_page();
-  receive_message(kSecondPage, make_acquisition(SessionId{8}));
-  receive_message(kAlice, make_acquisition(SessionId{9}));
+  receive_message(kSecondPage, make_acquisition(LeaseId{8}));
+  receive_message(kAlice, make_acquisition(LeaseId{9}));
   receive_message(kRobot, kGrantToAlice);
   ASSERT_EQ(operator_side.sent.size(), 3);
   for (const SentDatagram& sent : operator_side.sent) {
     const auto status = sent.decode_relayed<LeaseStatus>();
-    EXPECT_EQ(status.session, sent.peer == kFirstPage ? kSession : SessionId{});
-    EXPECT_EQ(status.session_digest, sent.peer == kFirstPage ? 0 : get_session_digest(kSession));
+    EXPECT_EQ(status.lease_id, sent.peer == kFirstPage ? kLeaseId : LeaseId{});
+    EXPECT_EQ(status.lease_id_digest, sent.peer == kFirstPage ? 0 : get_lease_id_digest(kLeaseId));
   }
   EXPECT_TRUE(is_command_forwarded(kFirstPage));
   EXPECT_FALSE(is_command_forwarded(kSecondPage));

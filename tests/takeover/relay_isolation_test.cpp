@@ -5,7 +5,7 @@
 namespace mpdgram::takeover {
 namespace {
 
-TEST_F(RelayTest, ConnectionGetsNeitherCommandNorSessionBeforeItsStatusNamesTheSession) {
+TEST_F(RelayTest, ConnectionGetsNeitherCommandNorLeaseIdBeforeItsStatusNamesTheLeaseId) {
   grant_lease_to_alice();
   handle_event({kRobot, 2, Connected{}});
   for (const bool has_status_of_copy : {false, true}) {
@@ -17,22 +17,22 @@ TEST_F(RelayTest, ConnectionGetsNeitherCommandNorSessionBeforeItsStatusNamesTheS
     request.instance = InstanceId{5};
     receive_message(kAlice, request);
     const LeaseRequest forwarded = robot_side.list_messages<LeaseRequest>().at(0);
-    EXPECT_EQ(forwarded.session, SessionId{});
+    EXPECT_EQ(forwarded.lease_id, LeaseId{});
     EXPECT_EQ(forwarded.instance, InstanceId{});
-    receive_message(kAlice, Command{kSession});
+    receive_message(kAlice, Command{kLeaseId});
     EXPECT_THAT(robot_side.list_messages<Command>(), IsEmpty());
   }
 }
 
 TEST_F(RelayTest, DropsCommandsOfSupervisorForAnotherInstanceOrAgainstSupervisor) {
   for (const LeaseStatus& status :
-       {LeaseStatus{.identity = {InstanceId{5}}}, LeaseStatus{.session = kSession,
+       {LeaseStatus{.identity = {InstanceId{5}}}, LeaseStatus{.lease_id = kLeaseId,
                                                   .remaining_time = 3s,
                                                   .is_supervisor = true,
                                                   .operator_name = "sam"}}) {
     receive_message(kRobot, status);
-    receive_message(kSupervisor, make_acquisition(SessionId{8}));
-    receive_message(kSupervisor, Command{SessionId{8}});
+    receive_message(kSupervisor, make_acquisition(LeaseId{8}));
+    receive_message(kSupervisor, Command{LeaseId{8}});
     EXPECT_THAT(robot_side.list_messages<Command>(), IsEmpty());
   }
 }
@@ -41,13 +41,13 @@ TEST_F(RelayTest, LimitsRequestsOfWaitingOperatorButNotThoseThatChangeLease) {
   grant_lease_to_alice();
   std::size_t forwarded_count = 0;
   for (int index = 0; index < 1000; ++index) {
-    receive_message(kBob, make_acquisition(SessionId{8}));
+    receive_message(kBob, make_acquisition(LeaseId{8}));
     forwarded_count += robot_side.sent.size();
   }
   EXPECT_LE(forwarded_count, 10);
-  for (const auto& [peer, session] : {std::pair{kAlice, kSession}, {kSupervisor, SessionId{9}}}) {
-    receive_message(peer, make_acquisition(session));
-    EXPECT_EQ(robot_side.list_messages<LeaseRequest>().at(0).session, session);
+  for (const auto& [peer, lease_id] : {std::pair{kAlice, kLeaseId}, {kSupervisor, LeaseId{9}}}) {
+    receive_message(peer, make_acquisition(lease_id));
+    EXPECT_EQ(robot_side.list_messages<LeaseRequest>().at(0).lease_id, lease_id);
   }
 }
 

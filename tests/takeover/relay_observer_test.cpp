@@ -98,14 +98,14 @@ TEST_F(ObserverTest, ObserversTakeAtMostHalfOfWorkerQueue) {
   EXPECT_GE(std::ranges::count(list_recipients(), kAlice), 3 * FakeBus::kCapacity / 4);
 }
 
-TEST_F(ObserverTest, ObserverReadsCommandsWithoutTheirSession) {
+TEST_F(ObserverTest, ObserverReadsCommandsWithoutTheirLeaseId) {
   grant_lease_to_alice();
   LeaseRequest request = make_observation();
   request.command_channels = {1};
   start_observing(kGrantToAlice, request);
-  receive_message(kAlice, Command{kSession, 0, {4}, to_payload("other")});
+  receive_message(kAlice, Command{kLeaseId, 0, {4}, to_payload("other")});
   EXPECT_THAT(operator_side.sent, IsEmpty());
-  receive_message(kAlice, Command{kSession, 1, {1}, to_payload("go")});
+  receive_message(kAlice, Command{kLeaseId, 1, {1}, to_payload("go")});
   ASSERT_THAT(list_recipients(), ElementsAre(kObserver));
   const auto datagram = operator_side.sent[0].decode_message<RelayedDatagram>();
   EXPECT_EQ(to_text(datagram.payload), "go");
@@ -116,7 +116,7 @@ TEST_F(ObserverTest, ObserverReadsCommandsWithoutTheirSession) {
 TEST_F(ObserverTest, ObserverCanNeitherAcquireNorCommand) {
   // Not even a robot that names it as the holder changes that.
   receive_message(kRobot,
-                  LeaseStatus{.session = kSession, .remaining_time = 3s, .operator_name = "olga"});
+                  LeaseStatus{.lease_id = kLeaseId, .remaining_time = 3s, .operator_name = "olga"});
   for (const LeaseAction action : {LeaseAction::acquire, LeaseAction::renew}) {
     LeaseRequest request = make_acquisition();
     request.action = action;
@@ -129,7 +129,7 @@ TEST_F(ObserverTest, ObserverCanNeitherAcquireNorCommand) {
       EXPECT_EQ(forwarded.action, LeaseAction::query);
       EXPECT_FALSE(forwarded.is_supervisor);
     }
-    receive_message(kObserver, Command{kSession});
+    receive_message(kObserver, Command{kLeaseId});
     EXPECT_THAT(robot_side.sent, IsEmpty());
   }
 }
@@ -187,14 +187,14 @@ TEST_F(ObserverTest, ObservedRobotYieldsToDrivenOneOnTheSameLeg) {
   EXPECT_NE(operator_side.sent[0].options.subchannel, operator_side.sent[1].options.subchannel);
 }
 
-TEST_F(ObserverTest, SessionNeverCommandsSecondRobot) {
+TEST_F(ObserverTest, LeaseIdNeverCommandsSecondRobot) {
   handle_event({kOtherRobot, 1, Connected{}});
   grant_lease_to_alice();
   receive_message(kOtherRobot, kGrantToAlice);
   LeaseRequest request = make_renewal();
   request.name = "r2";
   receive_message(kAlice, request);
-  receive_message(kAlice, Command{kSession});
+  receive_message(kAlice, Command{kLeaseId});
   EXPECT_THAT(robot_side.sent, ElementsAre(testing::Field(&SentDatagram::peer, kRobot)));
 }
 

@@ -27,7 +27,7 @@ TEST_F(RelayTest, ForwardsLowerOfOperatorsLimitAndRateOfItsLeg) {
 
 TEST_F(RelayTest, CommandKeepsItsDeadlineAndPriority) {
   grant_lease_to_alice();
-  receive_message(kAlice, Command{kSession, 0, {1}, to_payload("go")});
+  receive_message(kAlice, Command{kLeaseId, 0, {1}, to_payload("go")});
   const SentDatagram& sent = robot_side.sent.at(0);
   EXPECT_EQ(to_text(sent.decode_message<Command>().payload), "go");
   EXPECT_EQ(sent.options.capture_time, kStart);
@@ -35,23 +35,23 @@ TEST_F(RelayTest, CommandKeepsItsDeadlineAndPriority) {
   EXPECT_EQ(sent.options.priority, Priority::low);
 }
 
-TEST_F(RelayTest, DropsCommandWithSessionOfAnotherOperator) {
+TEST_F(RelayTest, DropsCommandWithLeaseIdOfAnotherOperator) {
   receive_message(kBob, make_acquisition());
   grant_lease_to_alice();
-  receive_message(kBob, Command{kSession, 0, {1}, to_payload("go")});
+  receive_message(kBob, Command{kLeaseId, 0, {1}, to_payload("go")});
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
 TEST_F(RelayTest, SeparatesNoticesFromLeaseMessages) {
   grant_lease_to_alice();
   robot_side.is_refusing = true;
-  receive_message(kAlice, Command{kSession});
+  receive_message(kAlice, Command{kLeaseId});
   EXPECT_EQ(operator_side.sent.at(0).decode_message<RelayedLoss>().count, 1);
   EXPECT_NE(operator_side.sent.at(0).options.subchannel, kControlSendOptions.subchannel);
 }
 
 TEST_F(RelayTest, RelaysUplinkToHolderOnly) {
-  receive_message(kBob, make_acquisition(SessionId{8}));
+  receive_message(kBob, make_acquisition(LeaseId{8}));
   grant_lease_to_alice();
   receive_uplink(kRobot, "frame");
   ASSERT_EQ(operator_side.sent.size(), 1);
@@ -92,7 +92,7 @@ TEST_F(RelayTest, KeepsSubchannelsOfOneChannelApart) {
   grant_lease_to_alice();
   std::vector<int> subchannels;
   for (const std::uint16_t subchannel : {1, 2, 1}) {
-    receive_message(kAlice, Command{.session = kSession, .header = {.subchannel = subchannel}});
+    receive_message(kAlice, Command{.lease_id = kLeaseId, .header = {.subchannel = subchannel}});
     subchannels.push_back(robot_side.sent.at(0).options.subchannel);
   }
   EXPECT_THAT(subchannels,
@@ -103,7 +103,7 @@ TEST_F(RelayTest, OrdersCommandsByTheirOwnChannel) {
   grant_lease_to_alice();
   std::vector<int> subchannels{kControlSendOptions.subchannel};
   for (const ChannelId channel : {0, 1, 0}) {
-    receive_message(kAlice, Command{kSession, 0, {channel}});
+    receive_message(kAlice, Command{kLeaseId, 0, {channel}});
     subchannels.push_back(robot_side.sent.at(0).options.subchannel);
   }
   EXPECT_THAT(subchannels, ElementsAre(0, 1, 2, 1));
@@ -115,7 +115,7 @@ TEST_F(RelayTest, IgnoresOperatorMessagesFromRobot) {
   ASSERT_THAT(robot_side.sent, ElementsAre(testing::Field(&SentDatagram::peer, kOtherRobot)));
   EXPECT_EQ(robot_side.sent[0].decode_message<GatewayAnswer>().progress,
             RequestProgress::not_operator);
-  receive_message(kOtherRobot, Command{kSession, 0, {1}, to_payload("go")});
+  receive_message(kOtherRobot, Command{kLeaseId, 0, {1}, to_payload("go")});
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
@@ -146,7 +146,7 @@ TEST_F(RelayTest, RelaysNothingOnNextConnectionWithSameKeyBeforeItsStatus) {
   handle_event({kRobot, 2, Connected{}});
   receive_uplink(kRobot, "frame");
   EXPECT_THAT(operator_side.list_messages<RelayedDatagram>(), IsEmpty());
-  receive_message(kAlice, Command{kSession});
+  receive_message(kAlice, Command{kLeaseId});
   EXPECT_THAT(robot_side.sent, IsEmpty());
   EXPECT_THAT(host.events,
               ElementsAre(Event{kRobot, 1, Connected{}}, Event{kRobot, 1, LeaseChange{"alice"}},
@@ -156,18 +156,18 @@ TEST_F(RelayTest, RelaysNothingOnNextConnectionWithSameKeyBeforeItsStatus) {
 TEST_F(RelayTest, CommandsWaitForRobotWithStandbyConnection) {
   handle_event({kRobot, 1, Reset{}});
   receive_message(kAlice,
-                  LeaseRequest{.session = kSession, .action = LeaseAction::renew, .name = "r1"});
+                  LeaseRequest{.lease_id = kLeaseId, .action = LeaseAction::renew, .name = "r1"});
   robot_side.standby_robot = kRobot;
   robot_side.arrived_peers = {kRobot};
   robot_relay.send_notices();
   run_workers();
   EXPECT_EQ(operator_side.sent.back().decode_message<GatewayAnswer>().progress,
             RequestProgress::standby);
-  receive_message(kAlice, Command{kSession});
+  receive_message(kAlice, Command{kLeaseId});
   EXPECT_THAT(robot_side.sent, IsEmpty());
   handle_event({kRobot, 2, Connected{}});
   receive_message(kRobot, kGrantToAlice);
-  EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().session, kSession);
+  EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().lease_id, kLeaseId);
 }
 
 TEST_F(RelayTest, KeepsDownlinkOpenUntilOperatorHasSwitchedOrLeaseEnds) {
@@ -195,14 +195,14 @@ TEST_F(RelayTest, EndsStreamOnceWhenRobotHasLeft) {
   EXPECT_TRUE(operator_side.sent[1].decode_message<RelayedReset>().reset.is_planned_move);
 }
 
-TEST_F(RelayTest, HidesSessionOfHolderFromOtherOperators) {
-  receive_message(kBob, make_acquisition(SessionId{8}));
+TEST_F(RelayTest, HidesLeaseIdOfHolderFromOtherOperators) {
+  receive_message(kBob, make_acquisition(LeaseId{8}));
   grant_lease_to_alice();
   ASSERT_EQ(operator_side.sent.size(), 2);
   for (const SentDatagram& sent : operator_side.sent) {
     const auto status =
         decode_message_as<LeaseStatus>(sent.decode_message<RelayedMessage>().message);
-    EXPECT_EQ(status.value().session, sent.peer == kAlice ? kSession : SessionId{});
+    EXPECT_EQ(status.value().lease_id, sent.peer == kAlice ? kLeaseId : LeaseId{});
   }
 }
 
@@ -217,9 +217,9 @@ TEST_F(RelayTest, RoleOfKeyDecidesSupervisorFlag) {
 
 TEST_F(RelayTest, ForwardsCommandOfSupervisorBeforeGrant) {
   grant_lease_to_alice();
-  receive_message(kSupervisor, make_acquisition(SessionId{8}));
-  receive_message(kSupervisor, Command{SessionId{8}});
-  EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().session, SessionId{8});
+  receive_message(kSupervisor, make_acquisition(LeaseId{8}));
+  receive_message(kSupervisor, Command{LeaseId{8}});
+  EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().lease_id, LeaseId{8});
 }
 
 TEST_F(RelayTest, AnswersUnknownMessageButNotTheAnswer) {

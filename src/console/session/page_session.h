@@ -23,8 +23,9 @@ class PageHost {
                                                    std::string_view robot_name) = 0;
   [[nodiscard]] virtual SendResult send_datagram(PeerId robot, Payload payload,
                                                  const SendOptions& options) = 0;
-  /// See takeover::OperatorStation for these two.
+  /// Bounds the rate that the driven robot publishes. 0 ends the limit.
   virtual void limit_rate(std::uint64_t bits_per_second) = 0;
+  /// Replaces the grant that the page's operator presents to gateways.
   virtual void renew_credential(const grant::Credential& credential) = 0;
 };
 

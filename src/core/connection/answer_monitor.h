@@ -13,7 +13,7 @@ class AnswerMonitor {
  public:
   /// Call it periodically. Returns true if an answer has just become overdue. The packets sent may
   /// have needed none, so the caller then sends one that does.
-  bool check_subflow(TimePoint now, const Path& subflow, Duration rtt) {
+  bool check_subflow(TimePoint now, const MultipathSubflow& subflow, Duration rtt) {
     if (now - subflow.last_receive_time < kReplyDuration) {
       sent_packet_count_ = subflow.sent.packet_count;
       answer_deadline_ = kNever;

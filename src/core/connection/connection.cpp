@@ -23,7 +23,7 @@ constexpr Duration kOperatorMaintenanceSlack = std::chrono::milliseconds{1500};
 constexpr Duration kRespondTimeout = std::chrono::seconds{5};
 
 void remove_finished_paths(TimePoint now, ConnectionState& state) {
-  for (const Path* path : state.paths.list_paths()) {
+  for (const MultipathSubflow* path : state.paths.list_paths()) {
     const subflow::State subflow_state = path->machine.get_state();
     if (path->machine.is_finished() ||
         (subflow_state != subflow::State::closed && now >= state.close_deadline) ||
@@ -59,7 +59,7 @@ Connection::Connection(TimePoint now, const ConnectionConfig& config,
       control_timeout_(now),
       state_(now, config, secret, context, random),
       context_(context) {
-  Path& path = adopt_first_subflow(now, state_, first);
+  MultipathSubflow& path = adopt_first_subflow(now, state_, first);
   if (state_.is_robot()) {
     path_manager_.emplace(state_).adopt_path(now, path);
   }
@@ -79,7 +79,7 @@ Connection::Connection(TimePoint now, const ConnectionConfig& config,
     // No join may precede the opening of the first subflow, so the connection cannot recover.
     abort_connection(now, state_, ResetReason::timeout);
   }
-  for (Path* path : paths) {
+  for (MultipathSubflow* path : paths) {
     if (path->is_in_service && state_.transfer.poll_mtu_black_hole(path->identity.get_slot())) {
       path->mtu.restart_search(now);
     }
@@ -114,7 +114,7 @@ Connection::Connection(TimePoint now, const ConnectionConfig& config,
 
 void Connection::handle_packet_too_big(TimePoint now, const PacketTooBig& report,
                                        const wire::PacketHeader& header) {
-  Path* path =
+  MultipathSubflow* path =
       state_.paths.find_path(state_.is_robot() ? header.source_port : header.destination_port);
   if (path == nullptr || !path->is_in_service) {
     return;
@@ -135,7 +135,7 @@ std::optional<SocketAddress> Connection::find_responsive_address(TimePoint now,
 }
 
 bool Connection::has_answered_from(std::uint16_t subflow_id, const SocketAddress& address) const {
-  const Path* path = state_.paths.find_path(subflow_id);
+  const MultipathSubflow* path = state_.paths.find_path(subflow_id);
   return path != nullptr && path->machine.get_state() != subflow::State::request &&
          path->routes.get_route().remote == address;
 }
@@ -148,7 +148,7 @@ void Connection::set_path(TimePoint now, const PathDescription& description) {
 }
 
 void Connection::start_sending_early(TimePoint now, wire::Timestamp response_time) {
-  if (Path* path = state_.paths.find_path(wire::kFirstSubflowId)) {
+  if (MultipathSubflow* path = state_.paths.find_path(wire::kFirstSubflowId)) {
     path->may_send_early = true;
     state_.paths.update_path(now, *path);
     state_.transfer.sample_peer_clock(now, response_time);
@@ -158,7 +158,7 @@ void Connection::start_sending_early(TimePoint now, wire::Timestamp response_tim
 }
 
 void Connection::repeat_opening_ack(TimePoint now) {
-  if (Path* path = state_.paths.find_path(wire::kFirstSubflowId);
+  if (MultipathSubflow* path = state_.paths.find_path(wire::kFirstSubflowId);
       path != nullptr && !is_established()) {
     path->machine.queue_ack();
     state_.transfer.request_probes(now);
@@ -170,7 +170,7 @@ void Connection::remove_path(TimePoint now, PathId path_id) {
   if (check_reachability(now) && path_manager_) {
     path_manager_->remove_path(now, path_id);
   }
-  for (Path* path : state_.paths.list_paths()) {
+  for (MultipathSubflow* path : state_.paths.list_paths()) {
     if (path->routes.get_route().path == path_id) {
       path->machine.discard();
     }
@@ -289,8 +289,8 @@ void Connection::close(TimePoint now, ResetReason reason) {
 }
 
 std::optional<PathId> Connection::find_fastest_path(TimePoint now) const {
-  const Path* fastest = nullptr;
-  for (const Path* path : state_.paths.list_paths()) {
+  const MultipathSubflow* fastest = nullptr;
+  for (const MultipathSubflow* path : state_.paths.list_paths()) {
     if (state_.paths.is_responsive(now, *path) &&
         (fastest == nullptr || state_.paths.get_rtt(*path) < state_.paths.get_rtt(*fastest))) {
       fastest = path;
@@ -301,7 +301,7 @@ std::optional<PathId> Connection::find_fastest_path(TimePoint now) const {
 
 PathTimes Connection::list_receive_times() const {
   PathTimes times;
-  for (const Path* path : state_.paths.list_paths()) {
+  for (const MultipathSubflow* path : state_.paths.list_paths()) {
     if (path->machine.get_state() == subflow::State::open) {
       times[path->routes.get_route().path] = path->last_receive_time;
     }
@@ -310,15 +310,16 @@ PathTimes Connection::list_receive_times() const {
 }
 
 std::size_t Connection::count_responsive_paths(TimePoint now) const {
-  return std::ranges::count_if(state_.paths.list_paths(), [&](const Path* path) {
+  return std::ranges::count_if(state_.paths.list_paths(), [&](const MultipathSubflow* path) {
     return state_.paths.is_responsive(now, *path);
   });
 }
 
 bool Connection::is_closed() const {
   return state_.reset_reason &&
-         std::ranges::all_of(state_.paths.list_paths(),
-                             [](const Path* path) { return path->machine.is_finished(); });
+         std::ranges::all_of(state_.paths.list_paths(), [](const MultipathSubflow* path) {
+           return path->machine.is_finished();
+         });
 }
 
 void Connection::enable_path_events() {
@@ -332,7 +333,7 @@ void Connection::report_path_table() {
     return;
   }
   boost::container::static_vector<PathTable::Subflow, kMaxSubflows> subflows;
-  for (const Path* path : state_.paths.list_paths()) {
+  for (const MultipathSubflow* path : state_.paths.list_paths()) {
     if (path->is_in_service) {
       const PathTable::Subflow entry{path->identity.get_id(), path->address_id, path->priority};
       subflows.insert(std::ranges::upper_bound(subflows, entry), entry);
@@ -358,7 +359,7 @@ ConnectionStatistics Connection::get_statistics(TimePoint now) const {
       !state_.is_robot() && state_.gateway_list.has_conflict();
   state_.transfer.fill_statistics(now, statistics);
   fill_health(now, statistics);
-  for (const Path* path : state_.paths.list_paths()) {
+  for (const MultipathSubflow* path : state_.paths.list_paths()) {
     const auto entry =
         std::ranges::find(statistics.paths, path->identity.get_id(), &PathStatistics::subflow_id);
     if (path->is_in_service && entry != statistics.paths.end()) {
@@ -376,7 +377,7 @@ void Connection::fill_health(TimePoint now, ConnectionStatistics& statistics) co
   for (std::size_t reason = 0; reason < kDropReasonCount; ++reason) {
     statistics.datagrams.dropped[reason] += drop_counts_[reason];
   }
-  for (const Path* path : state_.paths.list_paths()) {
+  for (const MultipathSubflow* path : state_.paths.list_paths()) {
     if (path->machine.get_state() == subflow::State::respond) {
       continue;  // The gateway does not know the path's name yet.
     }

@@ -150,7 +150,7 @@ class Connection {
   /// Calls `operation(path_name, start_time)` for each path whose incoming packets have resumed
   /// after an outage since the previous call.
   void take_ended_outages(auto operation) {
-    for (Path* path : state_.paths.list_paths()) {
+    for (MultipathSubflow* path : state_.paths.list_paths()) {
       if (path->outage_start_time != kNever) {
         operation(path->name, std::exchange(path->outage_start_time, kNever));
       }
@@ -230,11 +230,11 @@ class Connection {
   }
   std::optional<DropReason> authenticate_packet(TimePoint now, const ReceivedPacket& received,
                                                 const wire::PacketView& view);
-  std::optional<DropReason> process_packet(TimePoint now, Path& path,
+  std::optional<DropReason> process_packet(TimePoint now, MultipathSubflow& path,
                                            const ReceivedPacket& received,
                                            const InboundPacket& packet);
   /// Handles what a packet has for path management. Returns false if the packet is invalid.
-  bool process_control_options(TimePoint now, Path& path, const InboundPacket& packet,
+  bool process_control_options(TimePoint now, MultipathSubflow& path, const InboundPacket& packet,
                                std::optional<std::uint64_t> multipath_sequence);
   std::optional<Transmit> poll_control_plane(TimePoint now, std::span<std::byte> buffer);
   std::optional<Transmit> poll_transfer(TimePoint now, std::span<std::byte> buffer);

@@ -13,10 +13,10 @@ using wire::PacketType;
 
 [[gnu::flatten]] void Connection::prefetch_linked_state(const wire::PacketAddress& packet) const {
   const PathSlot slot = packet.source_port % kMaxSubflows;
-  if (const Path* path = state_.paths.get_path(slot)) {
+  if (const MultipathSubflow* path = state_.paths.get_path(slot)) {
     path->machine.prefetch_state();
     path->receive_key.prefetch_state(packet.type == PacketType::data);
-    prefetch_members<&Path::routes, &Path::is_in_service>(*path);
+    prefetch_members<&MultipathSubflow::routes, &MultipathSubflow::is_in_service>(*path);
   }
   if (packet.type == PacketType::data) {
     state_.transfer.prefetch_receive_state(slot);
@@ -26,10 +26,10 @@ using wire::PacketType;
 }
 
 void Connection::prefetch_send_state() const {
-  for (const Path* path : state_.paths.list_paths()) {
+  for (const MultipathSubflow* path : state_.paths.list_paths()) {
     // The keys are large, and only one of them is needed.
     path->machine.prefetch_state();
-    prefetch_members<&Path::routes, &Path::is_in_service>(*path);
+    prefetch_members<&MultipathSubflow::routes, &MultipathSubflow::is_in_service>(*path);
   }
   state_.transfer.prefetch_send_state();
 }
@@ -49,7 +49,7 @@ std::optional<DropReason> Connection::authenticate_packet(TimePoint now,
                                                           const ReceivedPacket& received,
                                                           const wire::PacketView& view) {
   const bool is_robot = state_.is_robot();
-  Path* path =
+  MultipathSubflow* path =
       state_.paths.find_path(is_robot ? view.header.destination_port : view.header.source_port);
   if (path == nullptr) [[unlikely]] {
     if (view.header.type != PacketType::request) {
@@ -97,7 +97,7 @@ std::optional<DropReason> Connection::authenticate_packet(TimePoint now,
   return process_packet(now, *path, received, packet);
 }
 
-std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
+std::optional<DropReason> Connection::process_packet(TimePoint now, MultipathSubflow& path,
                                                      const ReceivedPacket& received,
                                                      const InboundPacket& packet) {
   const auto [type, number, acknowledgement_number] = packet.numbers;
@@ -140,7 +140,7 @@ std::optional<DropReason> Connection::process_packet(TimePoint now, Path& path,
 }
 
 [[gnu::noinline]] bool Connection::process_control_options(
-    TimePoint now, Path& path, const InboundPacket& packet,
+    TimePoint now, MultipathSubflow& path, const InboundPacket& packet,
     std::optional<std::uint64_t> multipath_sequence) {
   const PacketType type = packet.numbers.type;
   // An address challenge answers a packet from a new address, where no acknowledgement goes yet.
@@ -173,7 +173,7 @@ std::optional<Transmit> Connection::poll_transfer(TimePoint now, std::span<std::
   if (state_.reset_reason || !state_.transfer.poll_packet(now, packet)) {
     return std::nullopt;
   }
-  Path& path = *state_.paths.get_path(packet.slot);
+  MultipathSubflow& path = *state_.paths.get_path(packet.slot);
   path.send_key.prefetch_state(packet.datagram_sequence.has_value());
   subflow::PacketBuilder builder{
       path, {packet.datagram_sequence ? PacketType::data : PacketType::ack}, buffer};

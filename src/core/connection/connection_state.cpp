@@ -23,21 +23,22 @@ ConnectionState::ConnectionState(TimePoint now, const ConnectionConfig& connecti
       outbox(random.draw_integer()),
       settings(is_robot(), config.transfer.policy) {}
 
-Path& ConnectionState::create_path(TimePoint now, std::uint64_t subflow_number,
-                                   subflow::StateMachine machine, const Route& route) {
+MultipathSubflow& ConnectionState::create_path(TimePoint now, std::uint64_t subflow_number,
+                                               subflow::StateMachine machine, const Route& route) {
   const subflow::SubflowIdentity identity{config.transfer.connection_id, subflow_number,
                                           is_robot()};
-  return paths.add_path(now, std::make_unique<Path>(identity, secret, std::move(machine), route,
-                                                    now + random.draw_duration(kMtuProbeJitter)));
+  return paths.add_path(
+      now, std::make_unique<MultipathSubflow>(identity, secret, std::move(machine), route,
+                                              now + random.draw_duration(kMtuProbeJitter)));
 }
 
 std::optional<std::uint8_t> ConnectionState::find_free_address_id() const {
   const PathSet::List subflows = paths.list_paths();
   // Address ID 0 belongs to the first subflow. The loop ends when `address_id` wraps.
   for (std::uint8_t address_id = 1; address_id != 0; ++address_id) {
-    const bool is_in_use = is_robot()
-                               ? std::ranges::count(subflows, address_id, &Path::address_id) != 0
-                               : gateway_addresses.has_address_id(address_id);
+    const bool is_in_use =
+        is_robot() ? std::ranges::count(subflows, address_id, &MultipathSubflow::address_id) != 0
+                   : gateway_addresses.has_address_id(address_id);
     if (!is_in_use && !outbox.is_unconfirmed({Subject::Kind::address, address_id})) {
       return address_id;
     }

@@ -28,8 +28,8 @@ struct ConnectionState {
   }
 
   /// Creates the subflow with `subflow_number`, which replaces the one in its slot.
-  Path& create_path(TimePoint now, std::uint64_t subflow_number, subflow::StateMachine machine,
-                    const Route& route);
+  MultipathSubflow& create_path(TimePoint now, std::uint64_t subflow_number,
+                                subflow::StateMachine machine, const Route& route);
   /// Returns the lowest Address ID of this end that is neither in use nor being removed.
   [[nodiscard]] std::optional<std::uint8_t> find_free_address_id() const;
   /// Passes `settings` to the Transfer.

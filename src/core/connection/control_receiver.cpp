@@ -29,7 +29,7 @@ struct MessageHandler {
       state.gateway_addresses.remove_address(message.address_id);
       return;
     }
-    for (Path* path : state.paths.list_paths()) {
+    for (MultipathSubflow* path : state.paths.list_paths()) {
       if (path->address_id == message.address_id) {
         path->machine.discard();
         state.paths.update_path(now, *path);
@@ -38,7 +38,7 @@ struct MessageHandler {
   }
 
   void operator()(const PriorityUpdate& message) const {
-    Path* path = state.paths.get_path(message.subflow_number % kMaxSubflows);
+    MultipathSubflow* path = state.paths.get_path(message.subflow_number % kMaxSubflows);
     if (path != nullptr && path->identity.number == message.subflow_number) {
       path->priority = message.priority;
       state.paths.update_path(now, *path);
@@ -99,8 +99,8 @@ void handle_message(TimePoint now, ConnectionState& state, const ReceivedMessage
 }
 
 /// Runs feature negotiation, the handshake, termination and the state transition.
-void advance_subflow(TimePoint now, ConnectionState& state, Path& path, const InboundPacket& packet,
-                     const ControlOptions& options) {
+void advance_subflow(TimePoint now, ConnectionState& state, MultipathSubflow& path,
+                     const InboundPacket& packet, const ControlOptions& options) {
   const PacketType type = packet.numbers.type;
   if (options.has_feature_options || type == PacketType::response) {
     path.machine.handle_features(packet.numbers, packet.view.options);
@@ -119,8 +119,8 @@ void advance_subflow(TimePoint now, ConnectionState& state, Path& path, const In
 
 }  // namespace
 
-[[gnu::noinline]] void handle_route_change(TimePoint now, ConnectionState& state, Path& path,
-                                           const InboundPacket& packet) {
+[[gnu::noinline]] void handle_route_change(TimePoint now, ConnectionState& state,
+                                           MultipathSubflow& path, const InboundPacket& packet) {
   const PacketNumber number = packet.numbers.number;
   if (packet.numbers.type == PacketType::request &&
       (path.machine.get_state() != subflow::State::respond ||
@@ -139,7 +139,7 @@ void advance_subflow(TimePoint now, ConnectionState& state, Path& path, const In
   }
 }
 
-bool handle_control_packet(TimePoint now, ConnectionState& state, Path& path,
+bool handle_control_packet(TimePoint now, ConnectionState& state, MultipathSubflow& path,
                            const InboundPacket& packet,
                            std::optional<std::uint64_t> multipath_sequence) {
   const PacketType type = packet.numbers.type;

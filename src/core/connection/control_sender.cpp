@@ -17,8 +17,9 @@ constexpr Duration kRttReportInterval = std::chrono::seconds{30};
 /// The size of a join's Response, which a gateway sends only for as many bytes of Requests.
 constexpr std::size_t kJoinRequestSize = 160;
 
-Transmit build_subflow_packet(const ConnectionState& state, Path& path, const ControlPacket& packet,
-                              const Route& route, std::span<std::byte> buffer) {
+Transmit build_subflow_packet(const ConnectionState& state, MultipathSubflow& path,
+                              const ControlPacket& packet, const Route& route,
+                              std::span<std::byte> buffer) {
   PacketBuilder builder{path, packet, buffer};
   wire::ByteWriter& writer = builder.get_writer();
   if (!path.init_cookie.empty()) {
@@ -52,7 +53,7 @@ Transmit build_subflow_packet(const ConnectionState& state, Path& path, const Co
 
 /// Returns nothing if `route` is not validated, and has sent fewer bytes than `packet` has. A Sync
 /// replaces such a Response, and asks the robot for a padded Request.
-std::optional<Transmit> build_permitted_packet(const ConnectionState& state, Path& path,
+std::optional<Transmit> build_permitted_packet(const ConnectionState& state, MultipathSubflow& path,
                                                const ControlPacket& packet, const Route& route,
                                                std::span<std::byte> buffer) {
   const auto build_packet = [&](const ControlPacket& candidate) {
@@ -64,8 +65,8 @@ std::optional<Transmit> build_permitted_packet(const ConnectionState& state, Pat
                                                          : build_packet({PacketType::sync});
 }
 
-std::optional<Transmit> poll_subflow_packet(TimePoint now, const ConnectionState& state, Path& path,
-                                            std::span<std::byte> buffer) {
+std::optional<Transmit> poll_subflow_packet(TimePoint now, const ConnectionState& state,
+                                            MultipathSubflow& path, std::span<std::byte> buffer) {
   while (const auto packet = path.machine.poll_packet(now)) {
     Route route = path.routes.get_route();
     if (packet->type == PacketType::request) {
@@ -86,8 +87,8 @@ std::optional<Transmit> poll_subflow_packet(TimePoint now, const ConnectionState
   return std::nullopt;
 }
 
-std::optional<Transmit> poll_rtt_report(TimePoint now, const ConnectionState& state, Path& path,
-                                        std::span<std::byte> buffer) {
+std::optional<Transmit> poll_rtt_report(TimePoint now, const ConnectionState& state,
+                                        MultipathSubflow& path, std::span<std::byte> buffer) {
   if (!path.is_in_service || now < path.next_rtt_report_time) {
     return std::nullopt;
   }
@@ -99,8 +100,8 @@ std::optional<Transmit> poll_rtt_report(TimePoint now, const ConnectionState& st
   return builder.finish_packet(path.routes.get_route());
 }
 
-std::optional<Transmit> poll_mtu_probe(TimePoint now, ConnectionState& state, Path& path,
-                                       std::span<std::byte> buffer) {
+std::optional<Transmit> poll_mtu_probe(TimePoint now, ConnectionState& state,
+                                       MultipathSubflow& path, std::span<std::byte> buffer) {
   // An MTU black hole also makes a path unresponsive, so that alone does not pause the probes.
   if (!path.is_in_service || !state.paths.has_opened() || now < path.mtu.get_next_timeout() ||
       (path.mtu.is_unanswered() && !state.paths.is_responsive(now, path))) {
@@ -127,7 +128,7 @@ std::optional<Transmit> poll_confirmation(TimePoint now, ConnectionState& state,
     return std::nullopt;
   }
   // A random choice cannot keep in step with the peer's cycle of retransmissions.
-  Path* path = state.paths.select_control_path(
+  MultipathSubflow* path = state.paths.select_control_path(
       now, state.inbox.is_peer_retransmitting() ? state.random.draw_integer() : 0);
   if (path == nullptr) {
     return std::nullopt;
@@ -139,7 +140,7 @@ std::optional<Transmit> poll_confirmation(TimePoint now, ConnectionState& state,
 
 /// Encodes a control message for transmission on `path`.
 struct MessageEncoder {
-  const Path& path;
+  const MultipathSubflow& path;
   wire::ByteWriter& writer;
 
   void operator()(const auto& message) const { wire::encode_option(message, writer); }
@@ -161,7 +162,8 @@ std::optional<Transmit> poll_message(TimePoint now, ConnectionState& state,
   if (entry == nullptr) {
     return std::nullopt;
   }
-  Path* path = state.paths.select_control_path(now, entry->timer.get_transmission_count());
+  MultipathSubflow* path =
+      state.paths.select_control_path(now, entry->timer.get_transmission_count());
   if (path == nullptr) {
     return std::nullopt;
   }
@@ -180,7 +182,7 @@ std::optional<Transmit> poll_message(TimePoint now, ConnectionState& state,
 
 std::optional<Transmit> poll_control_packet(TimePoint now, ConnectionState& state,
                                             std::span<std::byte> buffer) {
-  for (Path* path : state.paths.list_paths()) {
+  for (MultipathSubflow* path : state.paths.list_paths()) {
     if (auto transmit = poll_subflow_packet(now, state, *path, buffer)) {
       return transmit;
     }
@@ -205,7 +207,7 @@ TimePoint get_control_packet_timeout(TimePoint now, const ConnectionState& state
     }
   };
   include_timeout(state.outbox.get_next_timeout());
-  for (const Path* path : state.paths.list_paths()) {
+  for (const MultipathSubflow* path : state.paths.list_paths()) {
     include_timeout(path->machine.get_next_timeout());
     include_timeout(path->mtu.get_next_timeout());
   }

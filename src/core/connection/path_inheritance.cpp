@@ -4,7 +4,7 @@ namespace mpdgram::connection {
 
 wire::PathSummaries summarize_paths(TimePoint now, const ConnectionState& state) {
   wire::PathSummaries summaries{.reorder_tolerance = state.transfer.get_reorder_tolerance(now)};
-  for (const Path* path : state.paths.list_paths()) {
+  for (const MultipathSubflow* path : state.paths.list_paths()) {
     if (path->is_in_service) {
       summaries.paths.push_back(state.transfer.summarize_path(now, path->identity.get_slot()));
       summaries.paths.back().subflow_id = path->identity.get_id();
@@ -20,9 +20,9 @@ wire::PathSummaries translate_summaries(const wire::PathSummaries& summaries,
                                         const ConnectionState& next) {
   wire::PathSummaries translated{.timing = summaries.timing,
                                  .reorder_tolerance = summaries.reorder_tolerance};
-  for (const Path* path : next.paths.list_paths()) {
+  for (const MultipathSubflow* path : next.paths.list_paths()) {
     const auto match = std::ranges::find_if(summaries.paths, [&](const wire::PathSummary& summary) {
-      const Path* predecessor = previous.paths.find_path(summary.subflow_id);
+      const MultipathSubflow* predecessor = previous.paths.find_path(summary.subflow_id);
       return predecessor != nullptr &&
              predecessor->routes.get_route().path == path->routes.get_route().path;
     });
@@ -37,7 +37,7 @@ void inherit_paths(TimePoint now, ConnectionState& state, const wire::PathSummar
   state.transfer.expect_lifetime(now, summaries.timing.min_downlink_lifetime);
   state.transfer.raise_reorder_tolerance(now, summaries.reorder_tolerance);
   for (const wire::PathSummary& summary : summaries.paths) {
-    if (Path* path = state.paths.find_path(summary.subflow_id);
+    if (MultipathSubflow* path = state.paths.find_path(summary.subflow_id);
         path != nullptr && path->is_in_service) {
       state.transfer.inherit_path(now, path->identity.get_slot(), summary);
       if (summary.mtu != 0) {

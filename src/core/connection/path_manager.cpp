@@ -26,19 +26,19 @@ constexpr Duration kReplacementDelay = 1s;
 /// Bounds the traffic on a dead path. Successive joins take the advertised addresses in rotation.
 constexpr std::size_t kAdvertisedAddressesPerJoin = 3;
 
-void describe_subflow(const PathDescription& description, Path& subflow) {
+void describe_subflow(const PathDescription& description, MultipathSubflow& subflow) {
   subflow.name = sanitize_path_name(description.name);
   subflow.priority = description.priority;
   subflow.is_metered = description.is_metered;
 }
 
-bool has_listed_address(const PathDescription& description, const Path& subflow) {
+bool has_listed_address(const PathDescription& description, const MultipathSubflow& subflow) {
   return std::ranges::count(description.gateway_addresses, subflow.routes.get_route().remote) != 0;
 }
 
 }  // namespace
 
-void PathManager::adopt_path(TimePoint now, Path& path) {
+void PathManager::adopt_path(TimePoint now, MultipathSubflow& path) {
   const Route& route = path.routes.get_route();
   local_paths_.push_back({{.path_id = route.path, .gateway_addresses{route.remote}}, &path, now});
 }
@@ -136,7 +136,7 @@ void PathManager::update_subflow(TimePoint now, LocalPath& local) {
     defer_join(now, local);
     return;
   }
-  Path& subflow = *local.subflow;
+  MultipathSubflow& subflow = *local.subflow;
   if (local.answers.check_subflow(now, subflow, state_.paths.get_rtt(subflow))) {
     subflow.machine.request_answer();
   }
@@ -172,7 +172,7 @@ void PathManager::check_throttling(TimePoint now, LocalPath& local) {
 }
 
 bool PathManager::has_join_failed(TimePoint now, const LocalPath& local) const {
-  const Path& join = *local.join;
+  const MultipathSubflow& join = *local.join;
   switch (join.machine.get_state()) {
     case State::request:
       return now - join.last_receive_time >= kRequestTimeout;
@@ -186,7 +186,7 @@ bool PathManager::has_join_failed(TimePoint now, const LocalPath& local) const {
 }
 
 bool PathManager::has_subflow_ended(TimePoint now, const LocalPath& local) const {
-  const Path& subflow = *local.subflow;
+  const MultipathSubflow& subflow = *local.subflow;
   const bool is_withdrawn =
       local.has_advertised_address &&
       !state_.gateway_addresses.has_ip_address(subflow.routes.get_route().remote);
@@ -236,7 +236,7 @@ void PathManager::defer_join(TimePoint now, LocalPath& local) {
       now + kMinRejoinDelay * (1U << doubling_count) + state_.random.draw_duration(kRejoinJitter);
 }
 
-void PathManager::release_subflow(TimePoint now, Path*& subflow) {
+void PathManager::release_subflow(TimePoint now, MultipathSubflow*& subflow) {
   if (subflow == nullptr) {
     return;
   }
@@ -275,7 +275,7 @@ std::vector<SocketAddress> PathManager::list_join_addresses(const LocalPath& loc
   return addresses;
 }
 
-bool PathManager::is_replacement(const Path& path) const {
+bool PathManager::is_replacement(const MultipathSubflow& path) const {
   const auto local = std::ranges::find(local_paths_, &path, &LocalPath::join);
   return local != local_paths_.end() && local->subflow != nullptr;
 }

@@ -22,7 +22,7 @@ class PathManager {
   explicit PathManager(ConnectionState& state) : state_(state) {}
 
   /// Takes charge of the connection's first subflow.
-  void adopt_path(TimePoint now, Path& path);
+  void adopt_path(TimePoint now, MultipathSubflow& path);
   void set_path(TimePoint now, const PathDescription& description);
   void remove_path(TimePoint now, PathId path_id);
 
@@ -38,19 +38,19 @@ class PathManager {
     return std::exchange(throttled_paths_, {});
   }
   /// Returns true if `path` is a join that is to replace an open subflow.
-  [[nodiscard]] bool is_replacement(const Path& path) const;
+  [[nodiscard]] bool is_replacement(const MultipathSubflow& path) const;
   /// Appends an entry for each local path that has no subflow.
   void append_statistics(std::vector<PathStatistics>& statistics) const;
 
  private:
   struct LocalPath {
     PathDescription description;
-    Path* join = nullptr;  ///< The subflow whose handshake is in progress.
+    MultipathSubflow* join = nullptr;  ///< The subflow whose handshake is in progress.
     /// When the Response of `join` arrived. From then on the gateway may regard it as open.
     std::optional<TimePoint> response_time;
     TimePoint next_join_time = TimePoint::min();
     unsigned failed_join_count = 0;
-    Path* subflow = nullptr;  ///< The subflow that has opened.
+    MultipathSubflow* subflow = nullptr;  ///< The subflow that has opened.
     AnswerMonitor answers;
     ThrottleDetector throttle_detector;
     TimePoint latest_responsive_time;
@@ -73,7 +73,7 @@ class PathManager {
   void join_path(TimePoint now, LocalPath& local);
   void defer_join(TimePoint now, LocalPath& local);
   /// Removes `subflow`, if it is not null, and sets it to null.
-  void release_subflow(TimePoint now, Path*& subflow);
+  void release_subflow(TimePoint now, MultipathSubflow*& subflow);
   [[nodiscard]] std::uint64_t allocate_subflow_number();
 
   ConnectionState& state_;

@@ -32,7 +32,7 @@ bool PathSet::is_unused_number(std::uint64_t subflow_number) const {
   return subflow_number > latest_numbers_[subflow_number % kMaxSubflows];
 }
 
-Path& PathSet::add_path(TimePoint now, std::unique_ptr<Path> path) {
+MultipathSubflow& PathSet::add_path(TimePoint now, std::unique_ptr<MultipathSubflow> path) {
   const PathSlot slot = path->identity.get_slot();
   remove_path(now, slot);
   latest_numbers_[slot] = path->identity.number;
@@ -51,14 +51,14 @@ void PathSet::remove_path(TimePoint now, PathSlot slot) {
   destroy_path(slots_[slot]);
 }
 
-void PathSet::destroy_path(std::unique_ptr<Path>& path) {
+void PathSet::destroy_path(std::unique_ptr<MultipathSubflow>& path) {
   if (path && meter_ != nullptr) {
     meter_->remove_subflow(*path);
   }
   path.reset();
 }
 
-void PathSet::update_path(TimePoint now, Path& path) {
+void PathSet::update_path(TimePoint now, MultipathSubflow& path) {
   const PathSlot slot = path.identity.get_slot();
   const subflow::State state = path.machine.get_state();
   const bool is_usable =
@@ -95,19 +95,19 @@ void PathSet::detach_transfer() {
   }
 }
 
-Duration PathSet::get_rtt(const Path& path) const {
+Duration PathSet::get_rtt(const MultipathSubflow& path) const {
   return path.is_in_service ? transfer_.get_smoothed_rtt(path.identity.get_slot())
                             : path.machine.get_handshake_rtt();
 }
 
-bool PathSet::is_responsive(TimePoint now, const Path& path) const {
+bool PathSet::is_responsive(TimePoint now, const MultipathSubflow& path) const {
   return path.is_in_service && transfer_.is_path_responsive(now, path.identity.get_slot());
 }
 
-Path* PathSet::select_control_path(TimePoint now, std::uint64_t attempt) const {
+MultipathSubflow* PathSet::select_control_path(TimePoint now, std::uint64_t attempt) const {
   List responsive_paths;
   List other_paths;
-  for (Path* path : list_paths()) {
+  for (MultipathSubflow* path : list_paths()) {
     if (path->is_in_service) {
       (is_responsive(now, *path) ? responsive_paths : other_paths).push_back(path);
     }
@@ -121,7 +121,7 @@ Path* PathSet::select_control_path(TimePoint now, std::uint64_t attempt) const {
   }
   const std::uint64_t index = is_third_attempt ? attempt / 3 : attempt - attempt / 3;
   const auto selected = candidates.nth(index % candidates.size());
-  std::ranges::nth_element(candidates, selected, {}, [&](const Path* path) {
+  std::ranges::nth_element(candidates, selected, {}, [&](const MultipathSubflow* path) {
     return std::tuple{path->priority == 0,
                       transfer_.is_congested_by_move(now, path->identity.get_slot()),
                       -path->priority, get_rtt(*path), path->identity.number};

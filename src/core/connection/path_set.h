@@ -21,7 +21,7 @@ struct JoinNonces {
 };
 
 /// A subflow with its multipath state.
-struct Path : subflow::Subflow {
+struct MultipathSubflow : subflow::Subflow {
   using Subflow::Subflow;
 
   /// Records the arrival of the authenticated packet `number`.
@@ -59,7 +59,7 @@ struct Path : subflow::Subflow {
 /// Owns the subflows of a connection, and keeps the Transfer's view of them up to date.
 class PathSet {
  public:
-  using List = boost::container::static_vector<Path*, kMaxSubflows>;
+  using List = boost::container::static_vector<MultipathSubflow*, kMaxSubflows>;
 
   /// `meter` may be null. The constructor and the destructor do not use `transfer`.
   PathSet(Transfer& transfer, std::shared_ptr<UsageMeter> meter)
@@ -69,11 +69,11 @@ class PathSet {
   ~PathSet();
 
   /// Returns the subflow whose identifier is `subflow_id`, or null.
-  [[nodiscard]] Path* find_path(std::uint16_t subflow_id) const {
-    Path* path = get_path(subflow_id % kMaxSubflows);
+  [[nodiscard]] MultipathSubflow* find_path(std::uint16_t subflow_id) const {
+    MultipathSubflow* path = get_path(subflow_id % kMaxSubflows);
     return path != nullptr && path->identity.get_id() == subflow_id ? path : nullptr;
   }
-  [[nodiscard]] Path* get_path(PathSlot slot) const { return slots_[slot].get(); }
+  [[nodiscard]] MultipathSubflow* get_path(PathSlot slot) const { return slots_[slot].get(); }
   [[nodiscard]] bool is_in_service(PathSlot slot) const {
     return slots_[slot] && slots_[slot]->is_in_service;
   }
@@ -86,25 +86,25 @@ class PathSet {
   void prefetch_state() const { prefetch_members<&PathSet::has_opened_, &PathSet::slots_>(*this); }
 
   /// Stores `path`, which replaces the subflow in its slot.
-  Path& add_path(TimePoint now, std::unique_ptr<Path> path);
+  MultipathSubflow& add_path(TimePoint now, std::unique_ptr<MultipathSubflow> path);
   void remove_path(TimePoint now, PathSlot slot);
   /// Call after a change to the state, route, priority or MTU of `path`.
-  void update_path(TimePoint now, Path& path);
+  void update_path(TimePoint now, MultipathSubflow& path);
   /// Takes every subflow out of service, without a further call to the Transfer.
   void detach_transfer();
 
-  [[nodiscard]] Duration get_rtt(const Path& path) const;
-  [[nodiscard]] bool is_responsive(TimePoint now, const Path& path) const;
+  [[nodiscard]] Duration get_rtt(const MultipathSubflow& path) const;
+  [[nodiscard]] bool is_responsive(TimePoint now, const MultipathSubflow& path) const;
   /// Returns the subflow for transmission number `attempt` of a control message, or null. Attempts
   /// cycle through the responsive subflows, best first. Every third one tries an unresponsive
   /// subflow instead, which may still work in the sending direction.
-  [[nodiscard]] Path* select_control_path(TimePoint now, std::uint64_t attempt) const;
+  [[nodiscard]] MultipathSubflow* select_control_path(TimePoint now, std::uint64_t attempt) const;
 
  private:
-  void destroy_path(std::unique_ptr<Path>& path);
+  void destroy_path(std::unique_ptr<MultipathSubflow>& path);
 
   bool has_opened_ = false;
-  std::array<std::unique_ptr<Path>, kMaxSubflows> slots_;
+  std::array<std::unique_ptr<MultipathSubflow>, kMaxSubflows> slots_;
   Transfer& transfer_;
   std::shared_ptr<UsageMeter> meter_;
   std::array<std::uint64_t, kMaxSubflows> latest_numbers_{};

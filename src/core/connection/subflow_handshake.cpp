@@ -23,7 +23,8 @@ bool has_valid_join_hmac(const ConnectionState& state, const JoinNonces& nonces,
                                             options.join_hmac);
 }
 
-std::optional<wire::ResetCause> handle_join_option(const ConnectionState& state, Path& path,
+std::optional<wire::ResetCause> handle_join_option(const ConnectionState& state,
+                                                   MultipathSubflow& path,
                                                    const wire::PacketHeader& header,
                                                    const ControlOptions& options) {
   if (header.service_code != wire::kServiceCode) {
@@ -42,7 +43,8 @@ std::optional<wire::ResetCause> handle_join_option(const ConnectionState& state,
   return std::nullopt;
 }
 
-std::optional<wire::ResetCause> handle_opening_ack(const ConnectionState& state, Path& path,
+std::optional<wire::ResetCause> handle_opening_ack(const ConnectionState& state,
+                                                   MultipathSubflow& path,
                                                    const ControlOptions& options) {
   if ((path.nonces && !has_valid_join_hmac(state, *path.nonces, options)) ||
       (options.key && *options.key != state.config.peer_key) ||
@@ -58,7 +60,8 @@ std::optional<wire::ResetCause> handle_opening_ack(const ConnectionState& state,
   return std::nullopt;
 }
 
-std::optional<wire::ResetCause> handle_init_cookie(Path& path, const wire::PacketView& view,
+std::optional<wire::ResetCause> handle_init_cookie(MultipathSubflow& path,
+                                                   const wire::PacketView& view,
                                                    bool is_opening_ack) {
   const auto cookie =
       wire::find_option(view.options, wire::OptionType::init_cookie).value_or(Payload{});
@@ -74,10 +77,11 @@ std::optional<wire::ResetCause> handle_init_cookie(Path& path, const wire::Packe
 
 }  // namespace
 
-Path& adopt_first_subflow(TimePoint now, ConnectionState& state, const FirstSubflow& first) {
+MultipathSubflow& adopt_first_subflow(TimePoint now, ConnectionState& state,
+                                      const FirstSubflow& first) {
   subflow::SequenceState sequence{first.initial_sent, first.greatest_sent + 1};
   sequence.start_receiving(first.received);
-  Path& path = state.create_path(
+  MultipathSubflow& path = state.create_path(
       now, wire::kFirstSubflowId,
       state.is_robot()
           ? StateMachine::start_part_open(now - first.send_time, sequence, first.features)
@@ -87,10 +91,10 @@ Path& adopt_first_subflow(TimePoint now, ConnectionState& state, const FirstSubf
   return path;
 }
 
-Path& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_number,
-                 PathId path_id, const std::vector<SocketAddress>& addresses,
-                 Duration request_interval) {
-  Path& path = state.create_path(
+MultipathSubflow& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_number,
+                             PathId path_id, const std::vector<SocketAddress>& addresses,
+                             Duration request_interval) {
+  MultipathSubflow& path = state.create_path(
       now, subflow_number,
       StateMachine::start_request(subflow::draw_initial_sequence_number(state.random),
                                   make_features(state), request_interval / std::ssize(addresses)),
@@ -100,7 +104,8 @@ Path& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_nu
   return path;
 }
 
-[[gnu::noinline]] void pad_join_requests(TimePoint now, Path& path, const SocketAddress& remote) {
+[[gnu::noinline]] void pad_join_requests(TimePoint now, MultipathSubflow& path,
+                                         const SocketAddress& remote) {
   if (std::exchange(path.pads_requests, true)) {
     return;
   }
@@ -135,9 +140,9 @@ Path& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_nu
   const PacketNumber initial_number = subflow::draw_initial_sequence_number(state.random);
   subflow::SequenceState sequence{initial_number, initial_number};
   sequence.start_receiving(request.number);
-  Path& path = state.create_path(now, *options.subflow_number,
-                                 StateMachine::start_respond(now, sequence, make_features(state)),
-                                 received.route);
+  MultipathSubflow& path = state.create_path(
+      now, *options.subflow_number,
+      StateMachine::start_respond(now, sequence, make_features(state)), received.route);
   path.nonces = JoinNonces{state.draw_nonce()};
   path.routes =
       subflow::RouteValidator{{received.route, state.random.draw_integer()}, received.bytes.size()};
@@ -152,8 +157,8 @@ Path& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_nu
   return std::nullopt;
 }
 
-void handle_handshake_options(ConnectionState& state, Path& path, const wire::PacketView& view,
-                              const ControlOptions& options) {
+void handle_handshake_options(ConnectionState& state, MultipathSubflow& path,
+                              const wire::PacketView& view, const ControlOptions& options) {
   const wire::PacketHeader& header = view.header;
   const State subflow_state = path.machine.get_state();
   if (subflow_state > State::open) {
@@ -177,8 +182,8 @@ void handle_handshake_options(ConnectionState& state, Path& path, const wire::Pa
   }
 }
 
-void write_handshake_options(const ConnectionState& state, const Path& path, PacketType type,
-                             wire::ByteWriter& writer) {
+void write_handshake_options(const ConnectionState& state, const MultipathSubflow& path,
+                             PacketType type, wire::ByteWriter& writer) {
   path.machine.get_features().write_options(writer);
   const bool is_opening_ack = path.machine.get_state() == State::part_open;
   if (path.nonces && type != PacketType::ack) {

@@ -17,13 +17,14 @@
 namespace mpdgram::connection {
 
 /// Creates the first subflow, in PARTOPEN (robot) or RESPOND (gateway).
-Path& adopt_first_subflow(TimePoint now, ConnectionState& state, const FirstSubflow& first);
+MultipathSubflow& adopt_first_subflow(TimePoint now, ConnectionState& state,
+                                      const FirstSubflow& first);
 
 /// Creates a robot's subflow in REQUEST, which sends a Request to each of `addresses` per
 /// `request_interval`.
-Path& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_number,
-                 PathId path_id, const std::vector<SocketAddress>& addresses,
-                 Duration request_interval);
+MultipathSubflow& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_number,
+                             PathId path_id, const std::vector<SocketAddress>& addresses,
+                             Duration request_interval);
 
 /// Handles a Request for a subflow that the gateway does not have. Changes no state unless the
 /// packet is authentic and its subflow number is new.
@@ -32,14 +33,14 @@ Path& start_join(TimePoint now, ConnectionState& state, std::uint64_t subflow_nu
                                                     const wire::PacketView& view);
 
 /// Checks and applies the handshake options of an accepted packet. A fault resets the subflow.
-void handle_handshake_options(ConnectionState& state, Path& path, const wire::PacketView& view,
-                              const ControlOptions& options);
+void handle_handshake_options(ConnectionState& state, MultipathSubflow& path,
+                              const wire::PacketView& view, const ControlOptions& options);
 
 /// Writes the options of a Request, Response or Ack from the state machine of `path`.
-void write_handshake_options(const ConnectionState& state, const Path& path, wire::PacketType type,
-                             wire::ByteWriter& writer);
+void write_handshake_options(const ConnectionState& state, const MultipathSubflow& path,
+                             wire::PacketType type, wire::ByteWriter& writer);
 
 /// Answers a gateway's Sync to a join's unpadded Request: a padded one goes to `remote` at once.
-void pad_join_requests(TimePoint now, Path& path, const SocketAddress& remote);
+void pad_join_requests(TimePoint now, MultipathSubflow& path, const SocketAddress& remote);
 
 }  // namespace mpdgram::connection

@@ -15,7 +15,7 @@ void end_connection(TimePoint now, ConnectionState& state, ResetReason reason) {
 }
 
 void reset_subflows(ConnectionState& state, ResetCode code) {
-  for (Path* path : state.paths.list_paths()) {
+  for (MultipathSubflow* path : state.paths.list_paths()) {
     if (path->machine.get_state() != subflow::State::closed) {
       path->machine.reset({code});
     }
@@ -26,7 +26,7 @@ void reset_subflows(ConnectionState& state, ResetCode code) {
 
 void close_connection(TimePoint now, ConnectionState& state, ResetReason reason) {
   end_connection(now, state, reason);
-  for (Path* path : state.paths.list_paths()) {
+  for (MultipathSubflow* path : state.paths.list_paths()) {
     path->machine.close();
   }
 }

@@ -7,7 +7,7 @@
 
 namespace mpdgram::connection {
 
-void UsageMeter::remove_subflow(const Path& path) {
+void UsageMeter::remove_subflow(const MultipathSubflow& path) {
   const auto subflow = std::ranges::find(subflows_, &path, &MeteredSubflow::path);
   collect_counts(*subflow);
   subflows_.erase(subflow);
@@ -24,7 +24,7 @@ const LinkUsage& UsageMeter::sample_usage(TimePoint now) {
 }
 
 void UsageMeter::collect_counts(MeteredSubflow& subflow) {
-  const Path& path = *subflow.path;
+  const MultipathSubflow& path = *subflow.path;
   if (path.name.empty()) {
     return;  // A gateway learns the name at the end of the subflow's handshake.
   }

@@ -6,7 +6,7 @@
 
 namespace mpdgram::connection {
 
-struct Path;
+struct MultipathSubflow;
 
 /// Accumulates the byte counts of one robot's subflows by path name, so that they outlast subflows
 /// and connections. It does no work per packet.
@@ -18,14 +18,14 @@ class UsageMeter {
   explicit UsageMeter(std::string robot_name) : usage_{.robot_name = std::move(robot_name)} {}
 
   /// `path` must stay valid until remove_subflow.
-  void add_subflow(const Path& path) { subflows_.push_back({&path}); }
-  void remove_subflow(const Path& path);
+  void add_subflow(const MultipathSubflow& path) { subflows_.push_back({&path}); }
+  void remove_subflow(const MultipathSubflow& path);
   [[nodiscard]] const LinkUsage& sample_usage(TimePoint now);
 
  private:
   /// How much of a subflow's traffic is in `usage_`.
   struct MeteredSubflow {
-    const Path* path = nullptr;
+    const MultipathSubflow* path = nullptr;
     std::uint64_t bytes_sent = 0;
     std::uint64_t bytes_received = 0;
   };

@@ -55,11 +55,12 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual bool has_any_standby(PeerId robot) const = 0;
   /// Returns the peers that have opened a standby connection since the previous call.
   [[nodiscard]] virtual std::set<PeerId> take_arrived_peers() = 0;
-  /// api::InternalGateway documents these three.
-  /// Returns false if nothing has changed.
+  /// Tells `robot` which of its channels have readers. Returns false if nothing has changed.
   virtual bool set_read_channels(TimePoint now, PeerId robot, const ChannelSet& channels,
                                  const ChannelSet& new_channels) = 0;
+  /// Returns true once the last datagram of a robot that has moved away was taken or given up.
   [[nodiscard]] virtual bool has_left(PeerId robot) const = 0;
+  /// Returns the robots that have moved away, and hold a channel for a slow application.
   [[nodiscard]] virtual std::set<PeerId> take_waiting_robots() = 0;
   /// Returns true if datagrams to `robot` wait for transmission.
   [[nodiscard]] virtual bool has_queued_datagrams(PeerId robot) const = 0;
@@ -90,7 +91,7 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;
   [[nodiscard]] virtual RobotCounters get_robot_totals() const = 0;
   [[nodiscard]] virtual DatagramCounters get_reported_counters(PeerId robot) const = 0;
-  /// See ServiceMonitor for these two.
+  /// States which channels have a working application, also while no robot uses them.
   virtual void set_readiness(TimePoint now, const ChannelReadiness& readiness) = 0;
   [[nodiscard]] virtual ServiceStates get_service_states() const = 0;
   /// Sends `list` to each robot that has or connects with an older list.

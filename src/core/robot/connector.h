@@ -54,7 +54,6 @@ class Connector {
   [[nodiscard]] Duration get_transit_time() const;
   [[nodiscard]] Handover& get_handover() { return handover_; }
   [[nodiscard]] const Handover& get_handover() const { return handover_; }
-  /// RobotCore documents these three.
   void set_operator_contact(TimePoint now, OperatorContact contact) {
     operator_locator_.set_contact(now, contact);
   }

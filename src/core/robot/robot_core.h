@@ -96,14 +96,18 @@ class RobotCore : public InitiatorCore {
   [[nodiscard]] virtual SendResult send_batch(TimePoint now, Batch batch,
                                               const SendOptions& options) = 0;
   [[nodiscard]] virtual SendRate get_send_rate(TimePoint now) const = 0;
-  /// api::InternalRobot documents these six.
+  /// Like send_batch, but does not wait for the end of a move, so it can overtake earlier batches.
   [[nodiscard]] virtual SendResult send_at_once(TimePoint now, Batch batch,
                                                 const SendOptions& options) = 0;
+  /// Reserves `delay` of each lifetime for a relay.
   virtual void set_relay_delay(Duration delay) = 0;
+  /// Returns true if an accepted datagram is neither transmitted nor refused.
   [[nodiscard]] virtual bool has_queued_datagrams() const = 0;
   /// Returns what the current gateway has announced. It is empty without a connection.
   [[nodiscard]] virtual wire::Capabilities get_peer_capabilities() const = 0;
+  /// Makes moves prefer a gateway that the operator has reached.
   virtual void set_operator_contact(TimePoint now, OperatorContact contact) = 0;
+  /// While `is_permitted` is false, a planned move stays in its preparation, for a bounded time.
   virtual void set_move_permitted(bool is_permitted) = 0;
   /// See Handover::awaits_old_applications.
   [[nodiscard]] virtual bool awaits_old_applications() const = 0;

@@ -254,7 +254,7 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
 
   [[nodiscard]] Result<void> acquire_lease(PeerId peer) {
     return station_.acquire_lease(peer, get_robot(peer).name,
-                                  takeover::SessionId{driver::SystemRandomSource{}.draw_integer()});
+                                  takeover::LeaseId{driver::SystemRandomSource{}.draw_integer()});
   }
 
   void follow_event(const Event& event) {

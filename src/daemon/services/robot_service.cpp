@@ -5,7 +5,7 @@
 #include "daemon/services/services.h"
 #include "daemon/services/supervisor.h"
 #include "daemon/status/path_logger.h"
-#include "daemon/takeover/grant_memory.h"
+#include "daemon/takeover/lease_memory.h"
 #include "daemon/takeover/port_host.h"
 #include "daemon/takeover/robot_identity.h"
 #include "mpdgram/client.h"
@@ -23,13 +23,13 @@ takeover::LeaseServerConfig make_lease_config(const RobotServiceConfig& config,
   for (const ChannelConfig& channel : config.channels) {
     min_lifetime = std::min(min_lifetime, channel.send_options.lifetime);
   }
-  const GrantMemory memory{identity.installation};
+  const LeaseMemory memory{identity.installation};
   if (const auto id = compute_version_1_installation_id(config.endpoint.state_directory)) {
     memory.import_version_1_record(*id, config.lease.duration);
   }
   return {config.lease,           identity,
           config.endpoint.policy, min_lifetime,
-          memory.load_grant(),    std::bind_front(&GrantMemory::store_grant, memory)};
+          memory.load_lease(),    std::bind_front(&LeaseMemory::store_lease, memory)};
 }
 
 /// Connects a robot's UDP applications to its gateway, and enforces the operator lease.

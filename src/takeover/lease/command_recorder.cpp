@@ -10,18 +10,18 @@ constexpr std::size_t kMaxArrivedNumberCount = 65536;
 
 }  // namespace
 
-bool CommandRecorder::track_session(SessionId session, bool is_holder) {
-  if (is_holder && session_ != session) {
-    session_ = session;
+bool CommandRecorder::track_lease_id(LeaseId lease_id, bool is_holder) {
+  if (is_holder && lease_id_ != lease_id) {
+    lease_id_ = lease_id;
     recorded_count_.reset();
     arrived_numbers_.clear();
   }
-  return session_ == session;
+  return lease_id_ == lease_id;
 }
 
 void CommandRecorder::handle_command(const Command& command, const api::Receipt& receipt,
                                      bool is_admitted) {
-  if (!track_session(command.session, is_admitted)) {
+  if (!track_lease_id(command.lease_id, is_admitted)) {
     return;
   }
   arrived_numbers_.insert(command.number);
@@ -29,7 +29,7 @@ void CommandRecorder::handle_command(const Command& command, const api::Receipt&
     const std::uint64_t number = arrived_numbers_.extract(arrived_numbers_.begin()).value();
     recorded_count_ = recorded_count_ ? std::max(*recorded_count_, number + 1) : recorded_count_;
   }
-  const SequenceNumber sequence = get_command_sequence(command.session, command.number);
+  const SequenceNumber sequence = get_command_sequence(command.lease_id, command.number);
   receipt.set_observer([&robot = robot_, sequence](Disposition disposition) {
     if (disposition != Disposition::unknown && disposition != Disposition::relayed) {
       robot.record_event(std::nullopt,
@@ -40,7 +40,7 @@ void CommandRecorder::handle_command(const Command& command, const api::Receipt&
 
 void CommandRecorder::handle_request(const LeaseRequest& request, bool is_holder) {
   // Only a request that names this process is newer than every command that the previous one got.
-  if (!track_session(request.session, is_holder) ||
+  if (!track_lease_id(request.lease_id, is_holder) ||
       (!recorded_count_ && request.instance != instance_)) {
     return;
   }
@@ -50,7 +50,7 @@ void CommandRecorder::handle_request(const LeaseRequest& request, bool is_holder
     if (recorded_count < end) {
       robot_.record_event(
           std::nullopt, encode_settled_commands(
-                            {RangeKind::gap, get_command_sequence(request.session, recorded_count),
+                            {RangeKind::gap, get_command_sequence(request.lease_id, recorded_count),
                              end - recorded_count}));
       recorded_count = end;
     }

@@ -18,16 +18,16 @@ class CommandRecorder {
 
   /// Takes every command before the applications do. `is_admitted` is the decision of the lease.
   void handle_command(const Command& command, const api::Receipt& receipt, bool is_admitted);
-  /// Takes every request. `is_holder` is true if its session holds the lease afterwards.
+  /// Takes every request. `is_holder` is true if its sender holds the lease afterwards.
   void handle_request(const LeaseRequest& request, bool is_holder);
 
  private:
-  /// Returns true if `session` is the tracked one, which it becomes if it `is_holder`.
-  bool track_session(SessionId session, bool is_holder);
+  /// Returns true if `lease_id` is the tracked one, which it becomes if it `is_holder`.
+  bool track_lease_id(LeaseId lease_id, bool is_holder);
 
   api::InternalRobot& robot_;
   InstanceId instance_;
-  std::optional<SessionId> session_;
+  std::optional<LeaseId> lease_id_;
   /// Commands with lower numbers are recorded, or may have reached an earlier process.
   std::optional<std::uint64_t> recorded_count_;
   std::set<std::uint64_t> arrived_numbers_;

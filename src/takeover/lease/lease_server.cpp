@@ -31,8 +31,8 @@ LeaseServer::LeaseServer(LeaseServerConfig config, api::InternalRobot& robot, Ho
                               change.operator_name);
           },
           [this](const EventRecord& record) { robot_.record_event(std::nullopt, record); }) {
-  if (stored_grant_) {
-    lease_.restore_grant(robot_.get_time(), *stored_grant_);
+  if (stored_lease_) {
+    lease_.restore_lease(robot_.get_time(), *stored_lease_);
     commands_.reset_stream({});
     is_stream_inherited_ = true;
   }
@@ -139,7 +139,7 @@ void LeaseServer::handle_connected(TimePoint now, const Event& event) {
   lease_.handle_reconnect(now);
   apply_lease_change(now);
   is_status_due_ = true;
-  if (stored_grant_ || has_subscribers() || now < displacement_expiry_) {
+  if (stored_lease_ || has_subscribers() || now < displacement_expiry_) {
     send_status(now);
   }
 }
@@ -242,7 +242,7 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
   control_options_ = make_control_options(delivery.deadline - delivery.capture_time);
   const auto age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
   request_age_ = age - std::min(age, request.gateway_age);
-  const bool is_of_stream = stored_grant_ && stored_grant_->session == request.session;
+  const bool is_of_stream = stored_lease_ && stored_lease_->lease_id == request.lease_id;
   if (is_of_stream) {
     commands_.handle_progress(now, request.state.progress);
   }
@@ -280,18 +280,18 @@ void LeaseServer::detect_pause(TimePoint now) {
 }
 
 void LeaseServer::apply_lease_change(TimePoint now) {
-  if (auto grant = lease_.get_stored_grant(now); grant != stored_grant_) {
-    if (grant && stored_grant_ && stored_grant_->is_held && !grant->is_held &&
+  if (auto stored = lease_.get_stored_lease(now); stored != stored_lease_) {
+    if (stored && stored_lease_ && stored_lease_->is_held && !stored->is_held &&
         view_.get_holder_name().empty()) {
       // The lease expired before this process could see it.
-      view_.log_change(grant->operator_name, grant->is_supervisor, LeaseEndReason::expired);
+      view_.log_change(stored->operator_name, stored->is_supervisor, LeaseEndReason::expired);
     }
-    if (!grant || !stored_grant_ || grant->session != stored_grant_->session) {
+    if (!stored || !stored_lease_ || stored->lease_id != stored_lease_->lease_id) {
       commands_.reset_stream(~ChannelSet{});
       is_stream_inherited_ = false;
     }
-    stored_grant_ = std::move(grant);
-    config_.store_grant(stored_grant_);
+    stored_lease_ = std::move(stored);
+    config_.store_lease(stored_lease_);
   }
   const LeaseStatus status = lease_.get_status(now);
   if (!view_.apply_status(now, status)) {

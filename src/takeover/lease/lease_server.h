@@ -22,10 +22,10 @@ struct LeaseServerConfig {
   TransportPolicy policy;  ///< Applies while nobody holds the lease.
   /// The shortest lifetime of the robot's channels.
   Duration uplink_lifetime = kDefaultLifetime;
-  /// What the robot's previous process has last passed to `store_grant`.
-  std::optional<StoredGrant> previous_grant;
+  /// What the robot's previous process has last passed to `store_lease`.
+  std::optional<StoredLease> previous_lease;
   /// Called before each change of the lease takes effect.
-  std::function<void(const std::optional<StoredGrant>&)> store_grant;
+  std::function<void(const std::optional<StoredLease>&)> store_lease;
 };
 
 /// A robot's side of a takeover. It stands between the endpoint and the applications: it answers
@@ -83,7 +83,7 @@ class LeaseServer {
   api::InternalRobot& robot_;
   Host& host_;
   Lease lease_;
-  std::optional<StoredGrant> stored_grant_ = config_.previous_grant;
+  std::optional<StoredLease> stored_lease_ = config_.previous_lease;
   LeaseView view_;
   DownlinkWriter writer_{robot_, host_};
   StreamReceiver commands_{std::bind_front(&LeaseServer::write_command, this),

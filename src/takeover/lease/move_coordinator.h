@@ -14,7 +14,7 @@ class MoveCoordinator {
   MoveCoordinator(api::InternalRobot& robot, const Lease& lease) : robot_(robot), lease_(lease) {}
 
   /// A gateway keeps its downlink open only for the holder's commands, and a supervisor's begin
-  /// before its grant. So a move waits from a supervisor's first query until its first renewal.
+  /// before its lease. So a move waits from a supervisor's first query until its first renewal.
   void handle_request(TimePoint now, const LeaseRequest& request);
   /// Takes each accepted batch for the holder. A datagram with a shorter lifetime could not wait at
   /// the operator for a long batch of its channel, so a move waits while that crosses its leg.

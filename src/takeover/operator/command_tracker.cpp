@@ -11,7 +11,7 @@ SendResult CommandTracker::send_commands(const Link& link, Batch batch,
   for (const StreamHeader& header :
        stream_.make_headers(now, link.get_route(), options, batch.size())) {
     const std::size_t index = commands.get_payloads().size();
-    append_control_message(Command{session_, command_count_ + index, header, batch[index]},
+    append_control_message(Command{lease_id_, command_count_ + index, header, batch[index]},
                            commands);
   }
   SendOptions link_options = options;
@@ -85,7 +85,7 @@ void CommandTracker::abandon_commands(const Link& link) {
 
 void CommandTracker::record_pending_commands(const Link& link, bool is_final) {
   const SequenceNumber first_sequence = find_first_pending();
-  const PendingCommands commands{get_command_sequence(session_, 0), events_.get_epoch(),
+  const PendingCommands commands{get_command_sequence(lease_id_, 0), events_.get_epoch(),
                                  first_sequence, get_next_sequence() - first_sequence, is_final};
   // The first record needs a connection, which names the operator.
   if ((link.is_connected || recorded_commands_) &&
@@ -104,7 +104,7 @@ void CommandTracker::remove_old_commands(TimePoint now) {
 void CommandTracker::describe_commands(TimePoint now, LeaseRequest& request) {
   const auto unexpired = std::ranges::find_if(
       commands_, [now](const SentCommand& command) { return command.deadline >= now; });
-  request.session = session_;
+  request.lease_id = lease_id_;
   request.command_count = command_count_;
   request.state.expired_command_count = command_count_ - (commands_.end() - unexpired);
   request.state.progress = stream_.collect_progress(now);

@@ -13,8 +13,8 @@ namespace mpdgram::takeover {
 /// Each link has its own sequence numbers, so reports and hints have those of get_command_sequence.
 class CommandTracker {
  public:
-  CommandTracker(Host& host, SessionId session, UplinkWriter& events)
-      : host_(host), session_(session), events_(events) {}
+  CommandTracker(Host& host, LeaseId lease_id, UplinkWriter& events)
+      : host_(host), lease_id_(lease_id), events_(events) {}
 
   /// `options` are the application's.
   [[nodiscard]] SendResult send_commands(const Link& link, Batch batch, const SendOptions& options);
@@ -28,11 +28,11 @@ class CommandTracker {
   void remove_old_commands(TimePoint now);
   /// Writes the PendingCommands to the log if they have changed.
   void record_pending_commands(const Link& link, bool is_final);
-  /// Sets the session of `request`, and what it states of the commands.
+  /// Sets the lease ID of `request`, and what it states of the commands.
   void describe_commands(TimePoint now, LeaseRequest& request);
 
   [[nodiscard]] SequenceNumber get_next_sequence() const {
-    return get_command_sequence(session_, command_count_);
+    return get_command_sequence(lease_id_, command_count_);
   }
   [[nodiscard]] bool has_pending_outcomes() const {
     return find_first_pending() < get_next_sequence();
@@ -59,7 +59,7 @@ class CommandTracker {
   }
 
   Host& host_;
-  SessionId session_;
+  LeaseId lease_id_;
   UplinkWriter& events_;
   std::uint64_t command_count_ = 0;
   StreamSender stream_;

@@ -6,12 +6,12 @@ namespace {
 /// If the robot does not confirm a release in this time, the lease is left to expire.
 constexpr Duration kReleaseTimeout = std::chrono::seconds{1};
 
-/// `status` names another session than the one that has held the lease.
+/// `status` names another lease ID than the one that has held the lease.
 std::string describe_loss(const LeaseStatus& status, bool is_same_grant) {
   if (status.operator_name.empty()) {
     return "has ended: the robot's daemon has restarted, and has no record of this takeover";
   }
-  // A gateway withholds the session if the grant has another name than it has for this operator.
+  // A gateway withholds the lease ID if the lease has another name than it has for this operator.
   if (is_same_grant) {
     return fmt::format("was granted to {}, but a gateway has another name for this operator's key",
                        status.operator_name);

@@ -11,10 +11,10 @@ namespace mpdgram::takeover {
 class LeaseClient {
  public:
   /// `view` and `failure` must outlive this object, which states in the latter why it has failed.
-  LeaseClient(Host& host, SessionId session, const LeaseView& view, TimePoint acquire_deadline,
+  LeaseClient(Host& host, LeaseId lease_id, const LeaseView& view, TimePoint acquire_deadline,
               std::string& failure)
       : host_(host),
-        session_(session),
+        lease_id_(lease_id),
         view_(view),
         timeout_(acquire_deadline),
         failure_(failure) {}
@@ -31,12 +31,12 @@ class LeaseClient {
 
   [[nodiscard]] LeaseAction get_action() const;
   [[nodiscard]] bool is_own(const LeaseStatus& status) const {
-    return status.session == session_ && !status.operator_name.empty();
+    return status.lease_id == lease_id_ && !status.operator_name.empty();
   }
-  /// Sets the session of `status` if that has the digest of this one.
-  void restore_session(LeaseStatus& status) const {
-    if (status.session_digest != 0 && status.session_digest == get_session_digest(session_)) {
-      status.session = session_;
+  /// Sets the lease ID of `status` if that has the digest of this one.
+  void restore_lease_id(LeaseStatus& status) const {
+    if (status.lease_id_digest != 0 && status.lease_id_digest == get_lease_id_digest(lease_id_)) {
+      status.lease_id = lease_id_;
     }
   }
   [[nodiscard]] bool is_querying() const { return phase_ == Phase::querying; }
@@ -47,11 +47,11 @@ class LeaseClient {
   [[nodiscard]] bool is_finished() const { return phase_ == Phase::finished; }
 
  private:
-  /// In `expired`, the lease was held, and can be renewed unless another session has acquired it.
+  /// In `expired`, the lease was held, and can be renewed unless another takeover has acquired it.
   enum class Phase : std::uint8_t { querying, acquiring, holding, expired, releasing, finished };
 
   Host& host_;
-  SessionId session_;
+  LeaseId lease_id_;
   const LeaseView& view_;
   Phase phase_ = Phase::querying;
   /// The instance, the term and the operator of the latest status.

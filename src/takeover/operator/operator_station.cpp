@@ -17,13 +17,12 @@ Result<RobotClient*> OperatorStation::add_robot(PeerId robot, std::string_view n
   return robots_by_name_[std::string{name}] = &client;
 }
 
-Result<void> OperatorStation::acquire_lease(PeerId robot, std::string_view name,
-                                            SessionId session) {
+Result<void> OperatorStation::acquire_lease(PeerId robot, std::string_view name, LeaseId lease_id) {
   return add_robot(robot, name).map([&](RobotClient* client) {
     if (const PeerId previous = std::exchange(driven_robot_, robot); previous != robot) {
       release_lease(previous);
     }
-    client->acquire_lease(session);
+    client->acquire_lease(lease_id);
   });
 }
 

@@ -16,8 +16,8 @@ class OperatorStation {
   OperatorStation(StationConfig config, api::InternalStation& endpoint, Host& host);
 
   /// Each passes the robot's AccessChange to the host, even if that is the same as before.
-  /// This one also releases any other robot. `session` must be random.
-  [[nodiscard]] Result<void> acquire_lease(PeerId robot, std::string_view name, SessionId session);
+  /// This one also releases any other robot. `lease_id` must be random.
+  [[nodiscard]] Result<void> acquire_lease(PeerId robot, std::string_view name, LeaseId lease_id);
   [[nodiscard]] Result<void> set_observing(PeerId robot, std::string_view name, bool is_observing);
   /// Releases `robot`, or whichever one it drives.
   void release_lease(std::optional<PeerId> robot = std::nullopt);

@@ -57,12 +57,12 @@ RobotClient::RobotClient(StationContext& context, PeerId peer, std::string_view 
       last_arrival_time_(context.endpoint.get_time()),
       reporter_(context.host, get_name()) {}
 
-void RobotClient::acquire_lease(SessionId session) {
+void RobotClient::acquire_lease(LeaseId lease_id) {
   if (takeovers_.empty() || takeovers_.back().lease.is_ending()) {
     const TimePoint now = context_.endpoint.get_time();
     takeovers_.push_back(
-        {{context_.host, session, view_, now + context_.config.acquire_timeout, failure_},
-         {context_.host, session, events_}});
+        {{context_.host, lease_id, view_, now + context_.config.acquire_timeout, failure_},
+         {context_.host, lease_id, events_}});
     failure_.clear();
     logged_reason_.clear();
     has_waited_for_holder_ = is_lease_forbidden_ = false;
@@ -157,7 +157,7 @@ void RobotClient::handle_message(Link& link, TimePoint send_time, const RelayedM
     incompatibility_ = describe_unsupported(*unsupported, "the robot");
   } else if (auto* status = std::get_if<LeaseStatus>(&*message)) {
     if (const Takeover* const takeover = find_takeover()) {
-      takeover->lease.restore_session(*status);
+      takeover->lease.restore_lease_id(*status);
     }
     if (follow_robot(link, send_time, relayed.epoch, *status)) {
       apply_status(context_.endpoint.get_time(), send_time, *status);

@@ -51,7 +51,7 @@ class RobotClient {
   RobotClient(const RobotClient&) = delete;
   RobotClient& operator=(const RobotClient&) = delete;
 
-  void acquire_lease(SessionId session);
+  void acquire_lease(LeaseId lease_id);
   void release_lease();
   void set_observing(bool is_observing);
   [[nodiscard]] SendResult send_commands(Batch batch, const SendOptions& options);

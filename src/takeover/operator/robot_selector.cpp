@@ -17,7 +17,7 @@ constexpr std::size_t kMaxInstanceCount = 16;
 }  // namespace
 
 bool RobotSelector::record_status(TimePoint now, TimePoint send_time, const LeaseStatus& status,
-                                  bool is_bound, bool is_own_session) {
+                                  bool is_bound, bool is_own_lease_id) {
   const InstanceId id = status.identity.instance;
   if (!instances_.contains(id) && instances_.size() == kMaxInstanceCount) {
     instances_.erase(std::ranges::min_element(instances_, {}, [this](const auto& entry) {
@@ -40,7 +40,7 @@ bool RobotSelector::record_status(TimePoint now, TimePoint send_time, const Leas
   if (has_proof) {
     duplicate_expiry_ = now + kDuplicateProofDuration;
   }
-  if (id == selected_ || (selected_ && !may_select(sender, is_bound, is_own_session))) {
+  if (id == selected_ || (selected_ && !may_select(sender, is_bound, is_own_lease_id))) {
     return false;
   }
   sender.is_duplicate = false;
@@ -49,12 +49,12 @@ bool RobotSelector::record_status(TimePoint now, TimePoint send_time, const Leas
 }
 
 bool RobotSelector::may_select(const Instance& candidate, bool is_bound,
-                               bool is_own_session) const {
+                               bool is_own_lease_id) const {
   const Instance& selected = instances_.at(*selected_);
   const Duration silence = candidate.last_send_time - selected.last_send_time;
-  // Only a successor can have got the session from the selected instance.
+  // Only a successor can have got the lease ID from the selected instance.
   const bool is_successor =
-      is_own_session && candidate.first_arrival_time > selected.first_arrival_time;
+      is_own_lease_id && candidate.first_arrival_time > selected.first_arrival_time;
   return (!is_bound && silence > kUnboundSilence) ||
          (candidate.installation == selected.installation && !candidate.is_duplicate &&
           (is_successor || silence > kInstanceSilence));

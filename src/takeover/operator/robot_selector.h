@@ -14,9 +14,9 @@ namespace mpdgram::takeover {
 class RobotSelector {
  public:
   /// Records a `status` that was sent at or after `send_time`. Returns true if that makes its
-  /// sender the selected instance. `is_own_session` is true if it names the operator's session.
+  /// sender the selected instance. `is_own_lease_id` is true if it names the operator's lease ID.
   bool record_status(TimePoint now, TimePoint send_time, const LeaseStatus& status, bool is_bound,
-                     bool is_own_session = false);
+                     bool is_own_lease_id = false);
 
   [[nodiscard]] std::optional<InstanceId> get_selected_instance() const { return selected_; }
   /// Returns true if there is recent proof that two instances are running.
@@ -35,7 +35,7 @@ class RobotSelector {
   };
 
   [[nodiscard]] bool may_select(const Instance& candidate, bool is_bound,
-                                bool is_own_session) const;
+                                bool is_own_lease_id) const;
 
   std::map<InstanceId, Instance> instances_;
   std::optional<InstanceId> selected_;

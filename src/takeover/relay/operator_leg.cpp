@@ -21,16 +21,16 @@ constexpr Duration kDrivingTimeout = std::chrono::seconds{1};
 }  // namespace
 
 void OperatorLeg::handle_command(const Delivery& delivery, const Command& command) {
-  const auto session = sessions_.find(command.session);
-  if (session == sessions_.end() ||
-      (is_holder_ && !get_permissions(session->second.robot_name).may_drive)) {
+  const auto binding = bindings_.find(command.lease_id);
+  if (binding == bindings_.end() ||
+      (is_holder_ && !get_permissions(binding->second.robot_name).may_drive)) {
     forwarder_.get_drops(peer_).count_drops(Direction::commands, MissCause::not_lease_holder, 1);
     return;
   }
-  if (command.session != command_message_.session ||
-      session->second.robot_name != command_message_.robot_name) {
+  if (command.lease_id != command_message_.lease_id ||
+      binding->second.robot_name != command_message_.robot_name) {
     commands_.flush_overdue_batches(kNever);
-    command_message_ = {get_identity().name, session->second.robot_name, command.session};
+    command_message_ = {get_identity().name, binding->second.robot_name, command.lease_id};
   }
   commands_.add_datagram(delivery, command.header.get_substream(), command);
 }
@@ -63,10 +63,10 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
   if (!is_known || !permissions.may_observe) {
     return;
   }
-  if (!is_query && !(permissions.may_drive && bind_session(now, request))) {
+  if (!is_query && !(permissions.may_drive && bind_lease_id(now, request))) {
     request.action = LeaseAction::query;
   }
-  request.session = permissions.may_drive ? request.session : SessionId{};
+  request.lease_id = permissions.may_drive ? request.lease_id : LeaseId{};
   request.is_supervisor = permissions.may_preempt;
   request.state.is_searching &= permissions.may_drive;
   const SendRate leg_rate = is_query ? SendRate{} : gateway_.get_send_rate(peer_);
@@ -106,12 +106,13 @@ bool OperatorLeg::may_read(PeerId robot) const {
          get_permissions(identity->name).may_observe;
 }
 
-bool OperatorLeg::bind_session(TimePoint now, const LeaseRequest& request) {
-  std::erase_if(sessions_, [now](const auto& entry) { return entry.second.expiry <= now; });
-  Session& session =
-      sessions_.try_emplace(request.session, Session{std::string{request.name}}).first->second;
-  session.expiry = now + kParkedRequestTimeout;
-  return session.robot_name == request.name;
+bool OperatorLeg::bind_lease_id(TimePoint now, const LeaseRequest& request) {
+  std::erase_if(bindings_, [now](const auto& entry) { return entry.second.expiry <= now; });
+  LeaseBinding& binding =
+      bindings_.try_emplace(request.lease_id, LeaseBinding{std::string{request.name}})
+          .first->second;
+  binding.expiry = now + kParkedRequestTimeout;
+  return binding.robot_name == request.name;
 }
 
 void OperatorLeg::route_request(const OperatorRequest& message) {
@@ -144,7 +145,7 @@ void OperatorLeg::handle_event(const Event& event) {
   if (std::holds_alternative<Connected>(event.detail)) {
     // The new connection may be that of another process.
     epoch_ = event.epoch;
-    sessions_.clear();
+    bindings_.clear();
     forwarder_.get_drops(peer_) = {};
   }
 }

@@ -27,8 +27,8 @@ class OperatorLeg {
   void send_observed_batch(Epoch epoch, PeerId robot, RelayBatch batch);
 
  private:
-  /// A session that may command. It never changes its robot.
-  struct Session {
+  /// The robot that a lease ID may command. It never changes.
+  struct LeaseBinding {
     std::string robot_name;
     TimePoint expiry;
   };
@@ -39,8 +39,8 @@ class OperatorLeg {
   }
   /// A renewal can narrow a grant, while subscriptions at other workers last until they expire.
   [[nodiscard]] bool may_read(PeerId robot) const;
-  /// Returns false if the session of `request` is that of another robot.
-  [[nodiscard]] bool bind_session(TimePoint now, const LeaseRequest& request);
+  /// Returns false if the lease ID of `request` is that of another robot.
+  [[nodiscard]] bool bind_lease_id(TimePoint now, const LeaseRequest& request);
   /// Parks `message`, and passes it to the robot's worker if there is one.
   void route_request(const OperatorRequest& message);
   void post_commands(RelayBatch batch, std::span<const Delivery> deliveries);
@@ -53,9 +53,9 @@ class OperatorLeg {
   Forwarder& forwarder_;
   /// A stalled worker may post to a holder that has been removed.
   bool is_holder_ = gateway_.get_peer(peer_) == nullptr || is_holder_name(get_identity().name);
-  Epoch epoch_ = 0;                        ///< Of the latest connection.
-  std::map<SessionId, Session> sessions_;  ///< Of that connection.
-  CommandBatch command_message_;           ///< Addresses all that `commands_` holds.
+  Epoch epoch_ = 0;                           ///< Of the latest connection.
+  std::map<LeaseId, LeaseBinding> bindings_;  ///< Of that connection.
+  CommandBatch command_message_;              ///< Addresses all that `commands_` holds.
   BatchAssembler commands_{std::bind_front(&OperatorLeg::post_commands, this)};
   std::set<std::uint16_t> refused_subchannels_;        ///< Those whose latest batch was refused.
   TimePoint driving_end_time_ = TimePoint::min();      ///< Until then, observed robots yield.

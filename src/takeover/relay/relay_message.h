@@ -41,7 +41,7 @@ struct OperatorRequest {
   /// Returns true if it ends the subscription.
   [[nodiscard]] bool is_cancellation() const {
     return !request.is_observing && request.action == LeaseAction::query &&
-           request.session == SessionId{};
+           request.lease_id == LeaseId{};
   }
 
   OperatorRoute route;
@@ -57,7 +57,7 @@ struct OperatorRequest {
 struct CommandBatch {
   std::string operator_name;
   std::string robot_name;
-  SessionId session{};
+  LeaseId lease_id{};
   RelayBatch batch;
 };
 

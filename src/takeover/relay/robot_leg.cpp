@@ -27,16 +27,16 @@ constexpr SendOptions kPaddingSendOptions{.channel = kControlChannel,
 constexpr Duration kPollInterval = kTickInterval / 2;
 constexpr Duration kDrivenPollInterval = 3 * kTickInterval;
 
-/// Returns true, and removes the session from `status`, unless it is for the holder. A parked
-/// request's `session` may be old, so the name decides if it stands for one key. Other keys with
+/// Returns true, and removes the lease ID from `status`, unless it is for the holder. A parked
+/// request's `lease_id` may be old, so the name decides if it stands for one key. Other keys with
 /// the holder's name get a digest.
-bool hide_session(LeaseStatus& status, std::string_view operator_name, SessionId session,
-                  bool is_holder_known) {
+bool hide_lease_id(LeaseStatus& status, std::string_view operator_name, LeaseId lease_id,
+                   bool is_holder_known) {
   const bool is_named = get_person_name(operator_name) == status.operator_name;
-  const bool is_holder = is_named && (session == status.session ||
+  const bool is_holder = is_named && (lease_id == status.lease_id ||
                                       (!is_holder_name(operator_name) && !is_holder_known));
-  status.session_digest = is_named && !is_holder ? get_session_digest(status.session) : 0;
-  status.session = is_holder ? status.session : SessionId{};
+  status.lease_id_digest = is_named && !is_holder ? get_lease_id_digest(status.lease_id) : 0;
+  status.lease_id = is_holder ? status.lease_id : LeaseId{};
   return !is_holder;
 }
 
@@ -99,7 +99,7 @@ void RobotLeg::handle_control_message(const Delivery& delivery, const ControlMes
       own_status->request_age += request.gateway_age;
       own_status->has_duplicate |= gateway_.has_duplicate(peer_);
       own_status->command_progress.clear();
-      if (hide_session(*own_status, operator_name, request.session, holder != nullptr)) {
+      if (hide_lease_id(*own_status, operator_name, request.lease_id, holder != nullptr)) {
         if (holder != nullptr && !request.command_channels.empty()) {
           own_status->command_progress = holder->state.progress;
         }
@@ -231,7 +231,7 @@ bool RobotLeg::forward_request(const OperatorRequest& message, const Request& st
       return true;
     }
     request.action = LeaseAction::query;
-    request.session = {};
+    request.lease_id = {};
     request.instance = {};
     request.read_channels.clear();
   }
@@ -254,7 +254,7 @@ void RobotLeg::repeat_preemption(Request& request, const SendOptions& options) {
 void RobotLeg::handle_message(const CommandBatch& message) {
   const RelayBatch& batch = message.batch;
   const Request* request = find_request(message.operator_name);
-  request = request != nullptr && request->session == message.session ? request : nullptr;
+  request = request != nullptr && request->lease_id == message.lease_id ? request : nullptr;
   if (request != nullptr && awaits_status(*request)) {
     if ((connection_.epoch != 0 || is_moving_here()) &&
         waiting_commands_.get_total_size() < kMaxWaitingBytes &&
@@ -275,7 +275,7 @@ void RobotLeg::handle_message(const CommandBatch& message) {
   }
 }
 
-/// A Command has the holder's session, which no observer may learn.
+/// A Command has the holder's lease ID, which no observer may learn.
 void RobotLeg::copy_commands_to_observers(const RelayBatch& batch) {
   const ChannelId channel = get_substream_channel(batch.options.subchannel);
   if (!proof_ || !observers_.get_channels(Direction::commands)[channel]) {
@@ -396,14 +396,14 @@ const RobotLeg::Request* RobotLeg::find_holder_request() const {
   const std::string& name = get_holder_name();
   for (auto entry = requests_.lower_bound(name);
        !name.empty() && entry != requests_.end() && entry->first.starts_with(name); ++entry) {
-    if (lease_.is_held_by(entry->second.session) && get_person_name(entry->first) == name) {
+    if (lease_.is_held_by(entry->second.lease_id) && get_person_name(entry->first) == name) {
       return &entry->second;
     }
   }
   return nullptr;
 }
 
-/// The robot checks each command's session, which no other operator is told. So commands need not
+/// The robot checks each command's lease ID, which no other operator is told. So commands need not
 /// wait for the status that confirms a supervisor's grant.
 bool RobotLeg::may_command(const Request& request) const {
   return &request == find_holder_request() || (request.action == LeaseAction::acquire &&
@@ -416,7 +416,7 @@ bool RobotLeg::may_change_lease(const Request& request) const {
   }
   const bool is_available =
       get_holder_name().empty() || (request.is_supervisor && !lease_.is_held_by_supervisor());
-  return request.session == proof_->session ||
+  return request.lease_id == proof_->lease_id ||
          (request.action != LeaseAction::renew && request.instance == proof_->instance &&
           is_available);
 }
@@ -431,7 +431,7 @@ bool RobotLeg::apply_status(TimePoint send_time, const LeaseStatus& status) {
       !connection_.lease_change_limiter.take_token(now, kLeaseChangeLimit)) {
     return false;
   }
-  proof_ = {status.identity.instance, status.session, status.term,
+  proof_ = {status.identity.instance, status.lease_id, status.term,
             get_stream_id(lease_.get_robot_name(), status.identity.instance)};
   exempt_channels_ = make_channel_set(status.exempt_channels);
   lease_.apply_status(send_time, status);

@@ -18,7 +18,7 @@ namespace mpdgram::takeover {
 /// Its operator is told at once, so commands already wait here when the robot connects.
 ///
 /// Any connection may be that of a copy with the robot's key. It gets neither a command nor a
-/// session until its status has shown that it is the robot which the operator has selected.
+/// lease ID until its status has shown that it is the robot which the operator has selected.
 class RobotLeg {
  public:
   RobotLeg(PeerId peer, RobotConnection& connection, api::InternalGateway& gateway,
@@ -74,7 +74,7 @@ class RobotLeg {
   /// What the latest status on the current connection has named.
   struct RobotProof {
     InstanceId instance{};
-    SessionId session{};
+    LeaseId lease_id{};
     std::uint32_t term = 0;
     StreamId stream{};
   };

@@ -1,4 +1,4 @@
-#include "daemon/takeover/grant_memory.h"
+#include "daemon/takeover/lease_memory.h"
 
 #include <fstream>
 
@@ -8,10 +8,10 @@
 namespace mpdgram::daemon {
 namespace {
 
-using takeover::StoredGrant;
+using takeover::StoredLease;
 
 struct Version1Record {
-  takeover::SessionId session{};
+  takeover::LeaseId lease_id{};
   std::string operator_name;
   bool is_supervisor = false;
   bool is_held = false;
@@ -19,7 +19,7 @@ struct Version1Record {
 
 /// As release 0.4.0 has stored it.
 struct Version2Record {
-  takeover::SessionId session{};
+  takeover::LeaseId lease_id{};
   std::string operator_name;
   bool is_supervisor = false;
   TimePoint expiry;
@@ -41,38 +41,38 @@ Duration read_time_namespace_offset() {
 
 }  // namespace
 
-GrantMemory::GrantMemory(takeover::InstallationId installation)
+LeaseMemory::LeaseMemory(takeover::InstallationId installation)
     : record_(fmt::format("/mpdgram-lease-{:016x}", static_cast<std::uint64_t>(installation))),
       clock_offset_(read_time_namespace_offset()) {}
 
-std::optional<StoredGrant> GrantMemory::load_grant() const {
-  auto grant = record_.load_value<StoredGrant>();
-  if (const auto record = grant ? std::nullopt : record_.load_value<Version2Record>()) {
-    grant = {record->session, record->operator_name, record->is_supervisor, record->expiry};
+std::optional<StoredLease> LeaseMemory::load_lease() const {
+  auto lease = record_.load_value<StoredLease>();
+  if (const auto record = lease ? std::nullopt : record_.load_value<Version2Record>()) {
+    lease = {record->lease_id, record->operator_name, record->is_supervisor, record->expiry};
   }
-  if (grant) {
-    grant->expiry += clock_offset_;
+  if (lease) {
+    lease->expiry += clock_offset_;
   }
-  return grant;
+  return lease;
 }
 
-void GrantMemory::store_grant(std::optional<StoredGrant> grant) const {
-  if (!grant) {
+void LeaseMemory::store_lease(std::optional<StoredLease> lease) const {
+  if (!lease) {
     record_.remove_value();
     return;
   }
-  grant->expiry -= clock_offset_;
-  if (const auto result = record_.store_value(*grant); !result) {
+  lease->expiry -= clock_offset_;
+  if (const auto result = record_.store_value(*lease); !result) {
     log_message(LogLevel::warning, "{}; a restart of this daemon will end the takeover",
                 result.error().message);
   }
 }
 
-void GrantMemory::import_version_1_record(takeover::InstallationId installation,
+void LeaseMemory::import_version_1_record(takeover::InstallationId installation,
                                           Duration lease_duration) const {
-  const SharedRecord source = GrantMemory{installation}.record_;
+  const SharedRecord source = LeaseMemory{installation}.record_;
   if (const auto record = source.load_value<Version1Record>()) {
-    store_grant(StoredGrant{record->session, record->operator_name, record->is_supervisor,
+    store_lease(StoredLease{record->lease_id, record->operator_name, record->is_supervisor,
                             record->is_held ? io::read_host_time() + lease_duration : TimePoint{},
                             record->is_held});
     source.remove_value();
