@@ -3,13 +3,16 @@
 import contextlib
 import itertools
 import json
+import shutil
 import signal
 import ssl
+import tempfile
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 import pytest
 
-from console_pages import Console, Page, create_certificate, encode_record
+from console_pages import Console, Page, Record, create_certificate, encode_record
 from daemons import Fleet, wait_until
 from grants import Issuer, replace_file
 from local_clients import ClientGroup, mpdgram
@@ -205,18 +208,37 @@ def test_logs_resolve_the_commands_of_a_crashed_console(fleet: Fleet, site: Site
     page = site.open_driver()
     wait_until(lambda: page.send_command(b"go", CHANNEL) or site.application.poll()
                or page.list_records("outcome", outcome="delivered"), "a command is delivered")
-    site.send_command(page, b"last")
-    site.console.stop(signal.SIGKILL)
+    first_sequence = page.list_records("outcome", outcome="delivered")[0]["firstSequence"]
+
+    def list_command_rows(*directories: Path) -> list[Record]:
+        result = fleet.run_command("reconcile", "--format=json", *directories)
+        assert result.returncode == 0, result.stderr
+        return [row for row in json.loads(result.stdout)["ranges"]
+                if abs(row["first_sequence"] - first_sequence) < 10_000]
+
+    def has_logged_takeover() -> bool:
+        # A copy counts as crashed, so a takeover that is in it gets a row with a count of 0.
+        copy_directory = Path(tempfile.mkdtemp(dir=fleet.directory))
+        for segment_path in site.console.state_directory.rglob("*.mlog"):
+            shutil.copy(segment_path, copy_directory)
+        return any(copy_directory.iterdir()) and bool(list_command_rows(copy_directory))
+
+    def kill_console_after_read() -> bool:
+        page.send_command(b"last", CHANNEL)
+        with site.console.pause():  # A running console could log the command's outcome.
+            site.application.poll()
+            if b"last" in site.application.get_payloads():
+                site.console.stop(signal.SIGKILL)
+        return site.console.popen.returncode is not None
+
+    wait_until(has_logged_takeover, "the console has committed the takeover")
+    wait_until(kill_console_after_read, "the last command arrives")
     daemons = (site.robot, site.gateway)
     site.clients.close()
     assert [daemon.stop() for daemon in daemons] == [0, 0]
-    result = fleet.run_command("reconcile", "--format=json", site.console.state_directory,
-                               *(daemon.state_directory for daemon in daemons))
-    assert result.returncode == 0, result.stderr
-    first_sequence = page.list_records("outcome", outcome="delivered")[0]["firstSequence"]
-    rows = [row for row in json.loads(result.stdout)["ranges"]
-            if abs(row["first_sequence"] - first_sequence) < 10_000 and row["count"] > 0]
-    assert "delivered" in {row["resolution"] for row in rows}, result.stdout
+    rows = list_command_rows(*(daemon.state_directory for daemon in (site.console, *daemons)))
+    delivered_count = sum(row["count"] for row in rows if row["resolution"] == "delivered")
+    assert delivered_count >= site.application.get_payloads().count(b"last") > 0, rows
     assert all("alice" in row["robot"] for row in rows)
 
 
