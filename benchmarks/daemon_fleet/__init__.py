@@ -10,4 +10,9 @@ and operator, and each `driven` robot gets an operator.
 The traffic starts 15 s after the command on host 0, and all hosts must start 6 s before that.
 Inject the gateway events yourself, and collect the directories host-INDEX. `check` verifies the
 datagrams, but no outcomes or logs, and prints the losses around each event.
+
+`local` does all of that on this machine, and adds the daemons' CPU time. Its `--binary` may be of
+any release:
+
+    python3 -m daemon_fleet local scenarios/fleet/one-machine.toml --output-dir OUT
 """

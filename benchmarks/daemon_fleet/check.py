@@ -136,8 +136,8 @@ class Run:
 
     def describe_event(self, event: Table) -> Table:
         begin_s, end_s = (event["at_s"] + offset_s for offset_s in FAULT_WINDOW_S)
-        affected = {robot for robot in range(self.plan.robot_count)
-                    if self.find_gateway(robot, begin_s) == event["gateway"]}
+        affected = {robot for robot in self.plan.get_robots(event)
+                    if "path" in event or self.find_gateway(robot, begin_s) == event["gateway"]}
         driven = set(self.plan.driven_robots)
         groups = {"commands": (Role.ROBOT, affected & driven),
                   "operator_uplink": (Role.OPERATOR, affected & driven),
@@ -171,7 +171,8 @@ class Run:
                 "clock_error_ms": 1000 * self.clock_error_s,
                 "traffic": {name: self.describe_misses(role, robots, WARMUP_S, plan.duration_s)
                             for name, (role, robots) in groups.items()},
-                "events": [self.describe_event(event) for event in plan.gateway_events]}
+                "events": [self.describe_event(event)
+                           for event in plan.path_events + plan.gateway_events]}
 
 
 def describe_values(values: Sequence[float]) -> Table | None:

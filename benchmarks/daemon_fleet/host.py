@@ -76,6 +76,7 @@ class HostRun(ProcessGroup):
         time.sleep(max(0, start_time - time.time()))
         for emulator in self.emulators:
             emulator.send_signal(signal.SIGUSR1)
+        self.handle_traffic_start(start_time)
         if sources := [Source(flow, endpoint.number, self.get_address(endpoint, flow.channel))
                        for endpoint in receivers for flow in plan.list_sent_flows(endpoint)]:
             send_traffic(sources, start_time, plan.duration_s,
@@ -86,6 +87,12 @@ class HostRun(ProcessGroup):
         self.record_failures()
         time.sleep(FINAL_POLL_DURATION_S)
 
+    def handle_traffic_start(self, start_time: float) -> None:
+        """A subclass can schedule faults and measurements here."""
+
+    def get_binary(self, command: object) -> Path:
+        return self.binary
+
     def start_function(self, function: Callable[..., None], *arguments: object) -> None:
         child = multiprocessing.get_context("fork").Process(target=function, args=arguments)
         child.start()
@@ -93,7 +100,7 @@ class HostRun(ProcessGroup):
 
     def start_mpdgram(self, name: str, *arguments: object) -> Process:
         self.processes[name] = self.add_process(
-            Process([self.binary, *arguments], self.directory / f"{name}.log"))
+            Process([self.get_binary(arguments[0]), *arguments], self.directory / f"{name}.log"))
         return self.processes[name]
 
     def record_clock_sample(self, timeout_s: float) -> float:

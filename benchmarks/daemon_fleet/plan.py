@@ -62,11 +62,13 @@ class Plan:
         self.robot_count: int = scenario.get("robots", 1)
         self.gateway_count: int = scenario.get("gateways", 1)
         self.driven_robots = sorted({robot for group in scenario.get("group", [])
-                                     if group.get("driven") for robot in self._get_robots(group)})
+                                     if group.get("driven") for robot in self.get_robots(group)})
         self.flows = [self._make_flow(channel, table)
                       for channel, table in enumerate(scenario["traffic"], start=1)]
         self.gateway_events: list[Table] = [
             event for event in scenario.get("event", []) if "gateway" in event]
+        self.path_events: list[Table] = [
+            event for event in scenario.get("event", []) if "path" in event]
         if "bottleneck" in scenario:
             raise ValueError(f"{scenario_path}: hosts cannot share a [[bottleneck]], because each "
                              "emulates the links of its own robots")
@@ -96,7 +98,7 @@ class Plan:
         return [flow for flow in self.flows if flow.is_command == (endpoint.role == Role.ROBOT)
                 and (endpoint.role == Role.GATEWAY or endpoint.number in flow.robots)]
 
-    def _get_robots(self, table: Table) -> range:
+    def get_robots(self, table: Table) -> range:
         return range(*table.get("robots", [0, self.robot_count]))
 
     def _make_flow(self, channel: int, table: Table) -> Flow:
@@ -109,7 +111,7 @@ class Plan:
         flow = Flow(channel, name, table.get("direction") == "down",
                     table.get("priority", "normal"), table.get("rate_pps", 200), size_bytes,
                     (burst, burst) if isinstance(burst, int) else (burst[0], burst[1]),
-                    self._get_robots(table))
+                    self.get_robots(table))
         if flow.is_command and not set(flow.robots) <= set(self.driven_robots):
             raise ValueError(f"traffic {name}: only driven robots have an operator to send it")
         return flow
