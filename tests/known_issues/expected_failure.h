@@ -6,7 +6,7 @@
 
 namespace mpdgram {
 
-/// Ends a deterministic test for the entry `title` of docs/known-issues.md. The test counts as
+/// Ends a deterministic test for the known issue or documented limit `title`. The test counts as
 /// skipped while the promise is broken, and fails once it is kept.
 inline void expect_known_issue(std::string_view title, bool is_promise_kept,
                                std::string_view observation) {

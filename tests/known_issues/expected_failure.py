@@ -1,4 +1,4 @@
-"""Marks the tests of docs/known-issues.md as expected to fail."""
+"""Marks the tests of docs/known-issues.md, and of some documented limits, as expected to fail."""
 
 import pytest
 
