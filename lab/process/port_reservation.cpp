@@ -12,7 +12,8 @@ namespace mpdgram::process {
 namespace {
 
 constexpr std::uint16_t kMinReservedPort = 10'000;
-constexpr std::uint16_t kMaxReservedPort = 31'999;
+/// A daemon takes the first free receipt port from 28,672, reserved or not.
+constexpr std::uint16_t kMaxReservedPort = 27'999;
 constexpr int kMaxReservationAttempts = 1000;
 
 /// Binds `lock` to the abstract name of `port`, which one socket at a time can have.

@@ -36,7 +36,7 @@ def open_receipt_application(fleet: Fleet, host: Host | None = None,
                              ip_address: str = "0.0.0.0") -> ReceiptApplication:
     """Bind port 6000 of `host`, or without one a free loopback port."""
     if host is None:
-        application = ReceiptApplication()
+        application = ReceiptApplication(port=fleet.allocate_port())
     else:
         with host.enter_network():
             application = ReceiptApplication(ip_address, 6000)

@@ -164,12 +164,16 @@ class Fleet(ProcessGroup):
         return self.add_process(Process(command, self.directory / f"{name}.log"))
 
     def open_application(self, host="127.0.0.1", port=0):
-        application = UdpApplication(host, port)
+        """The default port is reserved, because other tests send to closed ephemeral ports."""
+        application = UdpApplication(host, port or self.allocate_port())
         self.enter_context(application.socket)
         return application
 
     def allocate_address(self, socket_type=socket.SOCK_DGRAM, port_count=1):
-        """Returns "127.0.0.1:PORT" with an even port below the receipt ports and ephemeral ports.
+        return f"127.0.0.1:{self.allocate_port(socket_type, port_count)}"
+
+    def allocate_port(self, socket_type=socket.SOCK_DGRAM, port_count=1):
+        """Returns an even port of 127.0.0.1 below the receipt ports and ephemeral ports.
 
         `port_count` ports from it are free, and reserved among all concurrent tests until `close`.
         """
@@ -183,7 +187,7 @@ class Fleet(ProcessGroup):
                     with socket.socket(type=socket_type) as probe:
                         probe.bind(("127.0.0.1", port))
                 self.enter_context(locks.pop_all())
-                return f"127.0.0.1:{first_port}"
+                return first_port
 
     def create_key(self, name):
         return Key(name, self.directory / f"{name}.key", self.generate_key(f"{name}.key"))

@@ -303,7 +303,7 @@ def read_picture(tab: Tab) -> list[int]:
 
 def test_demo_signs_in_and_its_robot_obeys(fleet: Fleet, browser: Chromium,
                                            repository_root: Path) -> None:
-    port = fleet.allocate_address(socket.SOCK_STREAM).split(":")[1]
+    port = fleet.allocate_port(socket.SOCK_STREAM)
     demo = fleet.start_process(
         "demo", "env", f"GST_PLUGIN_PATH={PLUGIN_DIRECTORY}",
         f"PYTHONPATH={repository_root}/bindings/python/src:{repository_root}/benchmarks",

@@ -18,7 +18,7 @@ def read_fields(path, *fields):
 
 @pytest.mark.parametrize("host, ip_checksum", [("127.0.0.1", GOOD_CHECKSUM), ("::1", "")])
 def test_both_ends_capture_the_same_packets_with_valid_headers(fleet, tmp_path, host, ip_checksum):
-    port = int(fleet.allocate_address().rsplit(":", 1)[1])
+    port = fleet.allocate_port()
     try:
         probe = UdpApplication(host, port)
     except OSError as error:

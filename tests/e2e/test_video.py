@@ -29,7 +29,7 @@ def test_path_death_loses_only_the_frames_in_flight(fleet, repository_root, monk
                                                     real_time):
     monkeypatch.setenv("MPDGRAM_BINARY", str(fleet.binary))
     script, directory = repository_root / "examples/video/compare.sh", fleet.directory / "video"
-    first_port = fleet.allocate_address(port_count=6).rsplit(":", 1)[1]
+    first_port = str(fleet.allocate_port(port_count=6))
 
     # With the long lifetime, a process that a busy machine delays loses nothing.
     output = subprocess.check_output([script, directory, first_port, "1000"], text=True)
