@@ -188,6 +188,18 @@ TEST(PolicedLinkTest, NormalPriorityIsNotRefusedWhileLowIsSent) {
             kPromisedRatio);
 }
 
+TEST(PolicedLinkTest, PaddingInsteadOfKeyframesMeasuresPolicerAgain) {
+  // The policer is known after the warm-up. Each keyframe that meets it unprepared costs 0.15%.
+  EXPECT_GE(compute_mean_on_time_ratio({R"(
+    duration_s = 90
+    warmup_s = 20
+    traffic = [{rate_pps = 150, burst = [2, 8], keyframe_interval_s = 2, keyframe_burst = 25}]
+    path = [{name = "a", delay_ms = 12, jitter_ms = 5, rate_mbps = 20, policer_mbps = 3},
+            {name = "b", delay_ms = 25, jitter_ms = 5, rate_mbps = 12}])"},
+                                       10),
+            0.9991);
+}
+
 TEST(SharedHopTest, FramesOfLowPriorityLeaveRoomForNormalPriority) {
   // Control and sensor data take 35% of the hop. About one seed in 300 has only 95 to 98% on time.
   EXPECT_GE(compute_mean_on_time_ratio({kMixedTraffic, R"(

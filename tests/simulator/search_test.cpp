@@ -193,10 +193,8 @@ TEST(SearchSeedTest, FullRateReturnsAfterCrossTrafficFilledSharedHop) {
 }
 
 TEST(SearchSeedTest, SeveralPolicersKeepCapacityAndGuarantee) {
-  const std::string failures = simulate_generated_scenario(3'100'143, false).failure +
-                               simulate_generated_scenario(3'500'012, false).failure;
-  expect_known_issue("Several policers drop datagrams until each is recognized", failures.empty(),
-                     failures);
+  EXPECT_EQ(simulate_generated_scenario(3'100'143, false).failure, "");
+  EXPECT_EQ(simulate_generated_scenario(3'500'012, false).failure, "");
 }
 
 TEST(SearchSeedTest, NothingIsLostShortlyAfterPlannedMove) {

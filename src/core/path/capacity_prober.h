@@ -48,6 +48,11 @@ class CapacityProber {
     }
   }
 
+  /// Records a burst of `bytes`. Returns true if the path has had none of about that size before.
+  bool record_burst(std::size_t bytes) {
+    return bytes > 2 * std::exchange(max_burst_bytes_, std::max(max_burst_bytes_, bytes));
+  }
+
   /// Returns the UDP payload size of the train's next packet, or 0 after its last one.
   [[nodiscard]] std::size_t poll_packet_size() {
     if (is_finished()) {
@@ -66,6 +71,7 @@ class CapacityProber {
   TimePoint start_time_ = kDistantPast;
   std::size_t remaining_count_ = 0;
   std::size_t packet_size_ = 0;
+  std::size_t max_burst_bytes_ = 0;
 };
 
 }  // namespace mpdgram::path

@@ -30,6 +30,7 @@ struct SendLimit {
   /// If not 0, each packet waits for `tokens`, which grow by this many bytes per second.
   double policed_rate = 0;
   double tokens = 0;
+  bool needs_renewal = false;  ///< The policer is forgotten soon, unless it drops a burst again.
   /// For how long a packet with enough slack waits, so that it does not overflow a short buffer.
   Duration spacing_wait{};
   /// False if no packet may be sent until feedback arrives.

@@ -93,6 +93,7 @@ TimePoint TokenBucketLimit::get_policer_time() const {
 
 SendLimit TokenBucketLimit::get_limit(TimePoint now, Priority priority) const {
   SendLimit limit = model_.get_limit(now, priority);
+  limit.needs_renewal = model_.tolerates_excess() && !is_active(now + kLifetime / 3);
   if (priority == Priority::normal && now - low_priority_time_ < kDefaultLifetime) {
     limit.credit = kUnlimited;  // `low` has taken the tokens, and is refused until they are back.
   }
