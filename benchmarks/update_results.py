@@ -20,6 +20,7 @@ TABLE_PATTERN = re.compile(r"(<!-- table: (\w+) -->\n\|.*\n\|.*\n)((?:\|.*\n)+)"
 REFERENCES = ["lowest-rtt + ccid2", "round-robin + ccid2"]
 FIRST = "first_500ms_on_time_ratio"
 NEXT = "next_500ms_on_time_ratio"
+SECONDS_PER_30_DAYS = 30 * 86400
 # The robot counts that differ from the scenario's own, by the prefix of its name.
 ROBOT_COUNTS = {"fleet/": 300, "single-robot/": 20, "stress/long-outage": 40, "fleet": 100}
 
@@ -44,6 +45,9 @@ class Runs:
 
     def format_worst_percent(self, *keys: str | int, digits: int = 2) -> str:
         return f"{100 * min(self.list_values(*keys)):.{digits}f}"
+
+    def format_maximum(self, *keys: str | int) -> str:
+        return f"{max(self.list_values(*keys)):.0f}"
 
     def format_latency(self, traffic: str) -> str:
         return ", ".join(f"{self.get_mean('traffic', traffic, 'latency_ms', quantile):.0f}"
@@ -96,21 +100,13 @@ def compare_profiles(simulator: Simulator, index: int, _: str) -> Iterable[str]:
                runs.format_percent("wire_overhead_ratio")][index]
 
 
-def describe_fault(run_policy: Callable[[str], Runs], index: int,
-                   other_policies: Sequence[str]) -> Iterable[str]:
+def compare_path_failures(simulator: Simulator, index: int, _: str) -> Iterable[str]:
+    run_policy = partial(simulator.run_scenario, "stress/path-failures")
     runs = run_policy("resilient")
     return [runs.format_fault(index), runs.format_worst_percent("events", index, FIRST),
             runs.format_percent("events", index, NEXT),
-            *(run_policy(policy).format_fault(index) for policy in other_policies)]
-
-
-def compare_path_failures(simulator: Simulator, index: int, _: str) -> Iterable[str]:
-    return describe_fault(partial(simulator.run_scenario, "stress/path-failures"), index,
-                          ["low-latency", "economy", *REFERENCES])
-
-
-def compare_radio_failures(simulator: Simulator, _: int, label: str) -> Iterable[str]:
-    return describe_fault(partial(simulator.run_scenario, get_scenario(label)), 0, REFERENCES)
+            *(run_policy(policy).format_fault(index)
+              for policy in ("low-latency", "economy", *REFERENCES))]
 
 
 def describe_path_deaths(simulator: Simulator, _: int, label: str) -> Iterable[str]:
@@ -156,16 +152,45 @@ def describe_onset(simulator: Simulator, _: int, label: str) -> Iterable[str]:
             f"{runs.get_mean('longest_gap_ms', 'p99'):.0f}"]
 
 
+def compare_local_queue(simulator: Simulator, index: int, _: str) -> Iterable[str]:
+    runs = simulator.run_scenario("stress/rate-dips")
+    prefix = ("", "informed-")[index]
+    return (f"{100 - 100 * runs.get_mean('traffic', prefix + traffic, 'on_time_ratio'):.2f}"
+            for traffic in ("control", "video"))
+
+
+def describe_failover(simulator: Simulator, _: int, label: str) -> Iterable[str]:
+    runs = simulator.run_scenario(get_scenario(label))
+    if any(runs.list_values("recoveries", 0, "unrecovered")):
+        raise ValueError(f"{get_scenario(label)}: some robots delivered nothing after the failure")
+    return [f"{runs.reports[0]['robots']:,}",
+            runs.format_maximum("takeovers", "commands", "longest_gap_ms", "max"),
+            f"{runs.get_mean('recoveries', 0, 'delay_ms', 'p50'):.0f}",
+            runs.format_maximum("recoveries", 0, "delay_ms", "max")]
+
+
+def describe_standby(simulator: Simulator, index: int, _: str) -> Iterable[str]:
+    runs = simulator.run_scenario("metered-standby")
+    groups = ("idle", "steady", "modem")
+    robot_time_s = ((runs.get_mean("duration_s") - runs.get_mean("warmup_s"))
+                    * runs.get_mean("robots") / len(groups))
+    byte_rates = (runs.get_mean("paths", f"{groups[index]}-{path}", "wire_bytes") / robot_time_s
+                  for path in ("primary", "standby"))
+    return (f"{byte_rate * SECONDS_PER_30_DAYS / 1e9:.1f}" for byte_rate in byte_rates)
+
+
 TABLES: dict[str, RowFunction] = {
     "profiles": compare_profiles,
     "path_failures": compare_path_failures,
-    "radio_failures": compare_radio_failures,
     "path_deaths": describe_path_deaths,
     "driven_latency": describe_driven_latency,
     "policies": compare_policies,
     "fleets": describe_fleet,
     "overload": describe_overload,
     "onset": describe_onset,
+    "local_queue": compare_local_queue,
+    "failover": describe_failover,
+    "standby": describe_standby,
 }
 
 

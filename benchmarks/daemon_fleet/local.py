@@ -22,7 +22,7 @@ from .host import HostOptions, HostRun
 from .plan import WARMUP_S, Endpoint, Plan, Role, Table
 
 # The application and the emulator of a robot host each have one thread.
-ROBOTS_PER_HOST = 50
+ROBOTS_PER_HOST = 25
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 
 

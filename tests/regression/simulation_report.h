@@ -56,6 +56,7 @@ double compute_mean(std::initializer_list<std::string_view> parts, int seed_coun
   for (int seed = 211; seed < 211 + seed_count; ++seed) {
     sum += measure(simulate_parts(parts, seed));
   }
+  testing::Test::RecordProperty("mean", std::to_string(sum / seed_count));
   return sum / seed_count;
 }
 

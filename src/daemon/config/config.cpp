@@ -127,9 +127,9 @@ SettingSpecs list_settings(GatewayServiceConfig& config) {
        {"channel", any_number, store_gateway_channel(config.channels),
         "id=ID,forward=HOST:PORT,...",
         "A UDP application: [,priority=normal][,lifetime_ms=150][,receipts=true]"
-        "[,header=true][,batch=false]"},
+        "[,header=true][,batch=false][,source_network=CIDR]"},
        {"workers", optional, store_integer(config.worker_count, 1, kMaxWorkerCount), "N",
-        "The number of packet threads (default: one per core, at most 8)"},
+        "The packet workers, which share threads at low load (default: one per core, at most 8)"},
        {"max_connections", optional,
         store_integer(endpoint.max_connections, 1, kMaxConnectionLimit), "N",
         "Per worker; further peers are rejected as \"full\" (default: 4096)"},
@@ -146,7 +146,7 @@ SettingSpecs list_settings(RobotServiceConfig& config) {
       concatenate_specs(
           list_client_settings(config, config.endpoint, at_least_one),
           {{"profile", optional, store_value(policy.profile, parse_profile), "NAME",
-            "resilient (default), low-latency or economy, while no operator holds the robot"},
+            "resilient (default), low-latency, or economy except while an operator drives"},
            {"weight", optional, store_integer(policy.weight, 1, kMaxWeight), "N",
             "The robot's relative share of a congested bottleneck (default: 1)"},
            {"lease_weight", optional, store_integer(config.lease.weight, 1, kMaxWeight), "N",
