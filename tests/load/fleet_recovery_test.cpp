@@ -39,6 +39,28 @@ TEST(FleetRecoveryTest, RobotsLeaveGatewaysWhoseIngressIsCongested) {
   EXPECT_LE(report["gateway_load_imbalance"], 1.3);
 }
 
+TEST(FleetRecoveryTest, GatewayWithIngressQueueShedsItsSurplusAndDoesNotRefill) {
+  double ratio_sum = 0;
+  for (const int seed : {1, 2}) {
+    const std::string_view keys = R"(
+      duration_s = 14
+      warmup_s = 8
+      gateway_workers = 4
+      event = [{at_s = 3, gateway = 0, ingress_pps = 1900}])";
+    auto report = simulate_three_gateways(fmt::format("seed = {}{}", seed, keys));
+    ratio_sum += report["on_time_ratio"].get<double>();
+  }
+  EXPECT_GE(ratio_sum / 2, 0.985);
+}
+
+TEST(FleetRecoveryTest, GatewaysThatAllHaveIngressQueuesDoNotOverloadEachOther) {
+  auto report = simulate_three_gateways(R"(
+    seed = 4
+    duration_s = 12
+    gateway_ingress_pps = 1600)");
+  EXPECT_GE(report["on_time_ratio"], 0.58);
+}
+
 TEST(FleetRecoveryTest, SurvivorsWithIngressLimitKeepTheirOwnRobotsOnTime) {
   auto report = simulate_three_gateways(R"(
     duration_s = 6

@@ -38,13 +38,20 @@ constexpr Duration kFirstMeasurementTime = std::chrono::seconds{4};
 }  // namespace
 
 bool Rebalancer::admit_offer(TimePoint now, const handshake::MigrationOffer& offer) {
-  const bool is_admitted = load_.has_spare_capacity(sampler_.get_expected_growth()) &&
+  const bool is_admitted = has_capacity(now, offer) &&
                            (offer.cause != wire::MoveCause::imbalance || is_underloaded(offer)) &&
                            admit_by_loss(now, offer) && monitors_.services.admit_offer(now, offer);
   if (is_admitted) {
     sampler_.expect_robot(now, offer.source.robot_load);
   }
   return is_admitted;
+}
+
+bool Rebalancer::has_capacity(TimePoint now, const handshake::MigrationOffer& offer) const {
+  // A fault costs a robot more than a queue does.
+  return load_.has_spare_capacity(sampler_.get_expected_growth()) &&
+         (offer.cause == wire::MoveCause::fault ||
+          monitors_.ingress.has_capacity(now, monitors_.load + offer.source.robot_load));
 }
 
 bool Rebalancer::is_underloaded(const handshake::MigrationOffer& offer) const {
@@ -102,6 +109,7 @@ double Rebalancer::get_stated_loss() const {
 }
 
 void Rebalancer::handle_departure(TimePoint now, ConnectionId id) {
+  ingress_relief_.handle_departure(now, id);
   if (loss_offer_times_.erase(id) == 0) {
     return;
   }
@@ -117,6 +125,7 @@ void Rebalancer::handle_timeout(TimePoint now) {
     absl::erase_if(loss_offer_times_,
                    [&](const auto& entry) { return entry.second + kLossOfferLifetime <= now; });
     offer_evacuation(now);
+    ingress_relief_.observe_queue(now);
   }
   if (now >= turn_time_ && sessions_.get_live_count() > 0) {
     take_turn(now);
@@ -175,9 +184,9 @@ void Rebalancer::take_turn(TimePoint now) {
   const std::size_t operator_count = std::min(sampler_.get_operator_count(), live_count - 1);
   const std::size_t turn_count =
       live_count - operator_count + operator_count / endpoint::SessionTable::kSliceSize;
-  const Duration turn_interval =
-      (load_.should_shed_load() ? kSheddingSweepDuration : kSweepDuration) /
-      static_cast<Duration::rep>(turn_count);
+  const bool sheds_load = load_.should_shed_load() || ingress_relief_.should_shed_load(now);
+  const Duration turn_interval = (sheds_load ? kSheddingSweepDuration : kSweepDuration) /
+                                 static_cast<Duration::rep>(turn_count);
   turn_time_ = now + turn_interval;
   if (const auto load = static_cast<double>(monitors_.load.load());
       previous_robot_count_ != sampler_.get_robot_count() ||
@@ -189,7 +198,7 @@ void Rebalancer::take_turn(TimePoint now) {
   const Duration idle_interval =
       std::max(kIdleSlowdown * turn_interval,
                kIdleMigrationOfferInterval * static_cast<Duration::rep>(worker_count_));
-  if (load_.should_shed_load()) {
+  if (sheds_load) {
     offer_migration_to_next_robot(now, wire::MoveCause::overload);
   } else if (now < evacuation_end_time_) {
     return;
@@ -229,6 +238,9 @@ void Rebalancer::offer_migration(TimePoint now, ConnectionId id, wire::MoveCause
     loss_offer_times_[id] = now;
   } else {
     loss_offer_times_.erase(id);
+  }
+  if (cause == wire::MoveCause::overload && ingress_relief_.should_shed_load(now)) {
+    ingress_relief_.record_offer(id);
   }
   sessions_.modify_session(now, id, [&](endpoint::Session& session) {
     const auto get_loss = [&](const LossMonitor& monitor) {

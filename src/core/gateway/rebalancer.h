@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "core/gateway/ingress_relief.h"
 #include "core/gateway/load/load_controller.h"
 #include "core/gateway/traffic_sampler.h"
 #include "core/handshake/handshake_payloads.h"
@@ -14,7 +15,7 @@ namespace mpdgram::gateway {
 /// (journal/gateway-balance.md).
 ///
 /// Only a gateway with spare capacity accepts, and any such gateway accepts the robots of an
-/// overloaded one.
+/// overloaded one. Capacity is CPU time, and the network in front of the gateway.
 class Rebalancer {
  public:
   /// The references must outlive the rebalancer.
@@ -26,7 +27,7 @@ class Rebalancer {
   [[nodiscard]] bool admit_offer(TimePoint now, const handshake::MigrationOffer& offer);
   /// Call it after each packet of `session`.
   void observe_session(TimePoint now, const endpoint::Session& session) {
-    if (!loss_offer_times_.empty() &&
+    if ((!loss_offer_times_.empty() || ingress_relief_.has_offers()) &&
         session.get_connection().get_move_intent() >= wire::MoveIntent::leave) {
       handle_departure(now, session.get_id());
     }
@@ -39,6 +40,7 @@ class Rebalancer {
   }
 
  private:
+  [[nodiscard]] bool has_capacity(TimePoint now, const handshake::MigrationOffer& offer) const;
   [[nodiscard]] bool is_underloaded(const handshake::MigrationOffer& offer) const;
   /// Returns true if the loss here is no reason to decline `offer`.
   [[nodiscard]] bool admit_by_loss(TimePoint now, const handshake::MigrationOffer& offer);
@@ -57,6 +59,7 @@ class Rebalancer {
   SharedMonitors& monitors_;
   std::size_t worker_count_;
   TrafficSampler sampler_{sessions_, monitors_};
+  IngressRelief ingress_relief_{monitors_};
   endpoint::SessionTable::Cursor cursor_ = 0;
   /// This worker's robots and the gateway's load at `change_time_`.
   std::size_t previous_robot_count_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/gateway/ingress_monitor.h"
 #include "core/gateway/loss_monitor.h"
 #include "core/gateway/service_monitor.h"
 
@@ -13,6 +14,7 @@ struct SharedMonitors {
   std::array<LossMonitor, 2> losses;
   /// When a robot may next try a gateway whose loss is confirmed or unknown.
   std::atomic<TimePoint> loss_trial_time = TimePoint::min();
+  IngressMonitor ingress;
   ServiceMonitor services;
 };
 

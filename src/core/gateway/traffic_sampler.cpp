@@ -32,7 +32,7 @@ bool TrafficSampler::handle_timeout(TimePoint now, bool measures_loss) {
   }
   if (!sessions_.visit_slice(cursor_,
                              [&](endpoint::Session& session, endpoint::PeerLoad& /*load*/) {
-                               measure_session(session, measures_loss);
+                               measure_session(now, session, measures_loss);
                              })) {
     return false;
   }
@@ -41,6 +41,7 @@ bool TrafficSampler::handle_timeout(TimePoint now, bool measures_loss) {
     monitors_.losses.at(index).publish_sums(now, published_.losses.at(index),
                                             totals_.losses.at(index));
   }
+  monitors_.ingress.publish_counts(published_.ingress, totals_.ingress);
   published_ = std::exchange(totals_, {});
   for (; !arrivals_.empty() && arrivals_.front().expiry_time <= now; arrivals_.pop_front()) {
     expected_load_ -= arrivals_.front().load;
@@ -49,7 +50,8 @@ bool TrafficSampler::handle_timeout(TimePoint now, bool measures_loss) {
   return true;
 }
 
-void TrafficSampler::measure_session(endpoint::Session& session, bool measures_loss) {
+void TrafficSampler::measure_session(TimePoint now, endpoint::Session& session,
+                                     bool measures_loss) {
   if (!session.is_active()) {
     return;
   }
@@ -62,6 +64,7 @@ void TrafficSampler::measure_session(endpoint::Session& session, bool measures_l
     ++totals_.operator_count;
   } else {
     ++totals_.robot_count;
+    totals_.ingress.add_robot(session.get_connection().get_transfer().find_common_queue_delay(now));
     for (std::size_t index = 0; index < totals_.losses.size(); ++index) {
       monitors_.losses.at(index).add_robot(meter.get_directions().at(index),
                                            totals_.losses.at(index));

@@ -37,13 +37,14 @@ class TrafficSampler {
     std::size_t robot_count = 0;
     std::size_t operator_count = 0;
     std::array<LossMonitor::Sums, 2> losses{};
+    IngressMonitor::Counts ingress;
   };
   struct Arrival {
     TimePoint expiry_time;
     std::uint32_t load = 0;
   };
 
-  void measure_session(endpoint::Session& session, bool measures_loss);
+  void measure_session(TimePoint now, endpoint::Session& session, bool measures_loss);
   void publish_load();
 
   TimePoint sweep_time_ = TimePoint::min();

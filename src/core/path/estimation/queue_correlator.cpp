@@ -55,9 +55,13 @@ void QueueSignature::add_sample(TimePoint time, Duration queue_delay, Duration o
   sample_count_ = 0;
 }
 
+std::optional<Duration> QueueSignature::find_queue_delay(TimePoint now) const {
+  const bool is_stale = now.time_since_epoch() / kInterval - interval_number_ > kMaxAge;
+  return is_stale ? std::nullopt : std::optional{previous_delay_};
+}
+
 bool QueueSignature::has_cross_traffic(TimePoint now) const {
-  return mean_delay_ > kMinQueueDelay && utilization_ < kMaxUtilization &&
-         now.time_since_epoch() / kInterval - interval_number_ <= kMaxAge;
+  return mean_delay_ > kMinQueueDelay && utilization_ < kMaxUtilization && find_queue_delay(now);
 }
 
 bool QueueSignature::is_correlated(const QueueSignature& other) const {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include <boost/intrusive/list.hpp>
@@ -23,6 +24,8 @@ class QueueSignature : public boost::intrusive::list_base_hook<
   /// `own_busy_time` is how long the subflow's own link worked for the packets since the last call.
   void add_sample(TimePoint time, Duration queue_delay, Duration own_busy_time);
 
+  /// Returns the lowest queue delay of the latest interval, unless that is long ago.
+  [[nodiscard]] std::optional<Duration> find_queue_delay(TimePoint now) const;
   /// Returns true if the subflow waits in a queue that its own traffic does not explain.
   [[nodiscard]] bool has_cross_traffic(TimePoint now) const;
   [[nodiscard]] bool is_correlated(const QueueSignature& other) const;
