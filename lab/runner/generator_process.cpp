@@ -123,10 +123,13 @@ class Generator {
     return host_time == history::kEndOfTime ? host_time : host_time - origin_.time_since_epoch();
   }
 
-  /// Returns how long ago `time` was.
-  [[nodiscard]] Duration check_lag(TrueTime time) const {
+  /// Returns how long ago `time` was. Beyond kMaxLag, the hosts end at `time`, and it throws.
+  [[nodiscard]] Duration check_lag(TrueTime time) {
     const Duration lag = io::read_host_time() - origin_ - time;
     if (lag > kMaxLag) {
+      for (simulator::SimulatedHost& host : hosts_) {
+        host.kill_process(time);
+      }
       throw std::runtime_error{
           fmt::format("the generator of {} robots and operators is {} s behind; raise "
                       "--generators, or add hosts",

@@ -110,6 +110,11 @@ void SimulatedHost::run_window(history::TrueTime window_end) {
   arrivals_.clear();
 }
 
+void SimulatedHost::kill_process(history::TrueTime time) {
+  shard_.now = time;
+  apply_action(ProcessActionKind::kill);
+}
+
 void SimulatedHost::apply_conditions(const scenario::GatewayConditions& conditions) {
   for (SimulatedWorker& worker : workers_) {
     worker.get_driver().set_conditions(conditions);

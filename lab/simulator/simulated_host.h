@@ -61,6 +61,8 @@ class SimulatedHost {
   /// Runs everything that is due before `window_end`. Throws std::runtime_error if the process
   /// cannot start, or keeps reporting work without any time passing.
   void run_window(history::TrueTime window_end);
+  /// Kills the process, if it runs. `time` is the end of the latest window.
+  void kill_process(history::TrueTime time);
   /// Tells the checker if `packet`, which is for this host, has been in the network for long at
   /// `now`.
   void record_delay(const emulation::Packet& packet, history::TrueTime now);

@@ -1,5 +1,6 @@
 """`mpdgram load`: generated robots and operators against gateway daemons."""
 
+import json
 import os
 import signal
 import time
@@ -104,8 +105,9 @@ def test_crash_of_a_daemon_fails_the_run_and_leaves_no_process(fleet):
 
 def test_generator_that_falls_far_behind_fails_the_run(fleet):
     output = fleet.directory / "output"
+    report_path = fleet.directory / "report.json"
     run = fleet.start_process("load", fleet.binary, "load", write_scenario(fleet),
-                              "--generators=1", f"--output-dir={output}")
+                              "--generators=1", f"--output-dir={output}", f"--report={report_path}")
     wait_for_traffic_start(output)
     generator_id = list_children(run)["robot-0"]
 
@@ -115,6 +117,8 @@ def test_generator_that_falls_far_behind_fails_the_run(fleet):
 
     assert run.wait_for_exit() == 1
     assert "s behind; raise --generators" in run.read_log()
+    report = json.loads(report_path.read_text())
+    assert not any(report["violations"].values()), report["violation_examples"]
 
 
 def test_changing_gateway_list_is_refused(fleet):
