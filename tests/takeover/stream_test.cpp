@@ -162,10 +162,32 @@ TEST_F(StreamTest, RestOfInterruptedBatchIsGap) {
   const auto batch = send_batch(kOldRoute, 3, kCommandOptions);
   receive_datagram(batch[0]);
   advance_to_timeout();
-  receive_datagram(send_datagram(kOldRoute, kMessageOptions));
+  receive_datagram(send_datagram(kOldRoute, {.channel = 2}));
   receive_datagram(batch[1]);
   receive_datagram(batch[2]);
   EXPECT_THAT(output, ElementsAre("1:0", "2:0", "gap 1", "gap 1"));
+}
+
+TEST_F(StreamTest, LongLifetimeWaitsForRestOfOverdueBatch) {
+  const auto batch = send_batch(kOldRoute, 3, kCommandOptions);
+  receive_datagram(batch[0]);
+  advance_to_timeout();
+  receive_datagram(send_datagram(kOldRoute, kMessageOptions));
+  receive_datagram(batch[1]);
+  receive_datagram(batch[2]);
+  advance_to_timeout();
+  EXPECT_LE(now, batch[0].deadline);
+  EXPECT_THAT(output, ElementsAre("1:0", "1:1", "1:2", "2:0"));
+}
+
+TEST_F(StreamTest, LongLifetimeWaitsOnlyUntilDeadlineOfOverdueBatch) {
+  const auto batch = send_batch(kOldRoute, 2, kCommandOptions);
+  receive_datagram(batch[0]);
+  advance_to_timeout();
+  receive_datagram(send_datagram(kOldRoute, kMessageOptions));
+  advance_to_timeout();
+  EXPECT_EQ(now, batch[0].deadline);
+  EXPECT_THAT(output, ElementsAre("1:0", "2:0"));
 }
 
 TEST_F(StreamTest, HeldDatagramIsGapIfProcessIsPausedPastItsDeadline) {

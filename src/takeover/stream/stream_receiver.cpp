@@ -38,6 +38,12 @@ StreamReceiver::Substream& StreamReceiver::get_substream(SubstreamId id) {
   return entry->second;
 }
 
+TimePoint StreamReceiver::get_wait_end(const Substream& substream, const Delivery& delivery) const {
+  const Output& output = (*outputs_)[static_cast<std::size_t>(delivery.priority)];
+  const bool can_wait = delivery.deadline - kDefaultLifetime > output.batch_deadline;
+  return output.substream != &substream && can_wait ? output.batch_deadline : TimePoint::min();
+}
+
 void StreamReceiver::insert_datagram(TimePoint now, const StreamHeader& header, Delivery delivery) {
   Substream& substream = get_substream(header.get_substream());
   if (header.index < substream.next_index || substream.held.contains(header.index)) {
@@ -51,7 +57,8 @@ void StreamReceiver::insert_datagram(TimePoint now, const StreamHeader& header, 
   delivery.priority = header.priority;
   delivery.starts_batch = header.starts_batch;
   delivery.ends_batch = header.ends_batch;
-  if (header.ends_batch && header.index == substream.next_index && substream.held.empty()) {
+  if (header.ends_batch && header.index == substream.next_index && substream.held.empty() &&
+      get_wait_end(substream, delivery) <= now) {
     deliver_datagram(now, substream, delivery);
     return;
   }
@@ -127,21 +134,28 @@ void StreamReceiver::advance_substream(TimePoint now, Substream& substream, std:
     }
     skip_to(substream, end);
     end = substream.find_batch_end();
+    if (const TimePoint wait_end =
+            end > 0 ? get_wait_end(substream, substream.held.begin()->second) : now;
+        wait_end > now) {
+      next_timeout_ = std::min(next_timeout_, wait_end);
+      return;
+    }
   } while (end > 0);
 }
 
 void StreamReceiver::deliver_datagram(TimePoint now, Substream& substream,
                                       const Delivery& delivery) {
-  const Substream*& latest = (*latest_substreams_)[static_cast<std::size_t>(delivery.priority)];
+  Output& output = (*outputs_)[static_cast<std::size_t>(delivery.priority)];
   // The first part of a batch could wait no longer, and another datagram has followed it.
   const bool is_interrupted =
-      !delivery.starts_batch && substream.is_inside_batch && latest != &substream;
+      !delivery.starts_batch && substream.is_inside_batch && output.substream != &substream;
   if (is_interrupted || now > delivery.deadline) {
     substream.is_inside_batch = is_interrupted ? !delivery.ends_batch : substream.is_inside_batch;
     skip_to(substream, substream.next_index + 1);
     return;
   }
-  latest = &substream;
+  const bool is_rest_overdue = !delivery.ends_batch && delivery.deadline - kReadMargin <= now;
+  output = {&substream, is_rest_overdue ? delivery.deadline : TimePoint::min()};
   substream.is_inside_batch = !delivery.ends_batch;
   ++substream.next_index;
   ++settled_count_;

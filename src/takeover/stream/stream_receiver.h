@@ -20,7 +20,7 @@ inline constexpr Duration kReadMargin = std::chrono::milliseconds{10};
 /// A route keeps the order of a substream, so a later datagram proves a loss on its own route. It
 /// waits only for the predecessors that StreamHeader::awaited_end names, and never until it is
 /// late. A batch is delivered at once when its end has arrived, so that no other datagram comes
-/// inside it.
+/// inside it. If its first part can wait no longer, the long lifetimes wait for its rest.
 class StreamReceiver {
  public:
   /// Neither handler may call this object. A Delivery has the application's channel and flags.
@@ -29,7 +29,7 @@ class StreamReceiver {
       : handle_delivery_(std::move(handle_delivery)), handle_gap_(std::move(handle_gap)) {}
 
   /// Keeps the deliveries of this object and of `other` out of each other's batches.
-  void share_output(const StreamReceiver& other) { latest_substreams_ = other.latest_substreams_; }
+  void share_output(const StreamReceiver& other) { outputs_ = other.outputs_; }
   /// `delivery` has the application's payload. Ignores an index that was delivered or is in a gap.
   void insert_datagram(TimePoint now, const StreamHeader& header, Delivery delivery);
   /// Makes gaps of the missing datagrams of `expected_channels` that have expired. A channel's gaps
@@ -69,7 +69,15 @@ class StreamReceiver {
     bool is_inside_batch = false;                ///< The latest delivery has not ended its batch.
   };
 
+  /// The latest delivery of one priority.
+  struct Output {
+    const Substream* substream = nullptr;
+    TimePoint batch_deadline = TimePoint::min();  ///< Set if the rest of its batch is overdue.
+  };
+
   [[nodiscard]] Substream& get_substream(SubstreamId id);
+  /// Returns until when `delivery` waits for the rest of another substream's batch.
+  [[nodiscard]] TimePoint get_wait_end(const Substream& substream, const Delivery& delivery) const;
   /// Settles all indices below `end`, and then the batches that need not wait.
   void advance_substream(TimePoint now, Substream& substream, std::uint64_t end);
   void deliver_datagram(TimePoint now, Substream& substream, const Delivery& delivery);
@@ -81,9 +89,8 @@ class StreamReceiver {
   std::set<SubstreamId> waiting_substreams_;  ///< Includes all that hold a datagram.
   TimePoint next_timeout_ = kNever;           ///< No held datagram is due earlier.
   ChannelSet expected_channels_ = ~ChannelSet{};
-  /// By Priority: the substream of the latest delivery.
-  using LatestSubstreams = std::array<const Substream*, kPriorityCount>;
-  std::shared_ptr<LatestSubstreams> latest_substreams_ = std::make_shared<LatestSubstreams>();
+  using Outputs = std::array<Output, kPriorityCount>;
+  std::shared_ptr<Outputs> outputs_ = std::make_shared<Outputs>();
   std::uint64_t settled_count_ = 0;
   std::uint64_t gap_count_ = 0;
   std::size_t held_size_ = 0;  ///< In bytes.
