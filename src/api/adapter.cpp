@@ -275,6 +275,9 @@ class StationAdapter final : public EndpointAdapter<InternalStation, station::St
     flush();
   }
   void set_relay_delay(Duration delay) override { get_core().set_relay_delay(delay); }
+  void set_observing_only(bool is_observing_only) override {
+    get_core().set_observing_only(get_time(), is_observing_only);
+  }
   void inherit_paths(LinkId link, LinkId previous) override {
     get_core().inherit_paths(get_time(), link, previous);
     flush();

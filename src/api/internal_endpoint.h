@@ -107,6 +107,9 @@ class InternalStation : public InternalEndpoint<Endpoint> {
   virtual void report_loss(LinkId link, Epoch epoch, SequenceNumber first_sequence,
                            std::uint64_t count) = 0;
   virtual void set_relay_delay(Duration delay) = 0;
+  /// While `is_observing_only`, all links use Profile::economy. The confirmations of a driver take
+  /// 150 kbit/s of each direction for each gateway, which a slow observer needs for the statuses.
+  virtual void set_observing_only(bool is_observing_only) = 0;
   /// For a robot that has moved: has both ends of `link` start from what the connection of
   /// `previous` knows of each path.
   virtual void inherit_paths(LinkId link, LinkId previous) = 0;

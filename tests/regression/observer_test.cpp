@@ -58,6 +58,38 @@ TEST(ObserverTest, SlowObserverChangesNothingForDriver) {
   }
 }
 
+// With several paths, a driver's confirmations would fill the observer's links by themselves.
+TEST(ObserverTest, OverloadedObserverWithThreePathsFollowsPlannedMoves) {
+  constexpr std::string_view kText = R"(duration_s = 16
+warmup_s = 1
+robots = 6
+gateways = 4
+bottleneck = [{name = "a", rate_mbps = 1}, {name = "b", rate_mbps = 1}, {name = "c", rate_mbps = 1}]
+path = [{name = "lte", delay_ms = 20, rate_mbps = 10}]
+operator = [{name = "observer", robots = [0, 6], observer = true, delay_ms = 15}]
+traffic = [{peer = "operator", rate_pps = 100, size_bytes = 200}]
+event = [{at_s = 1, bottleneck = "a", rate_mbps = 0.15}, {at_s = 1, bottleneck = "b", rate_mbps = 0.15},
+         {at_s = 1, bottleneck = "c", rate_mbps = 0.15}, {at_s = 3, until_s = 6.9, gateway = 0, action = "drain"},
+         {at_s = 7, until_s = 10.9, gateway = 1, action = "drain"}, {at_s = 11, gateway = 2, action = "drain"}])";
+  for (int seed = 1; seed <= 4; ++seed) {
+    scenario::Scenario scenario =
+        scenario::parse_scenario(fmt::format("seed = {}\n{}", seed, kText), "observer.toml")
+            .value();
+    // A scenario file gives an operator only one path.
+    scenario::PathSpec path = scenario.paths.back();
+    scenario.paths.pop_back();
+    for (std::size_t index = 0; index < scenario.bottlenecks.size(); ++index) {
+      path.name = scenario.bottlenecks[index].name;
+      path.via = {index};
+      scenario.paths.push_back(path);
+    }
+    const Report report{scenario};
+    EXPECT_GE(report.get_number("/takeovers/planned_moves"), 6);
+    EXPECT_EQ(report.get_number("/takeovers/unplanned_resets"), 0) << "seed " << seed;
+    EXPECT_GT(report.get_number("/takeovers/observed/delivered"), 50) << "seed " << seed;
+  }
+}
+
 TEST(ObserverTest, OperatorSwitchesBetweenObservedRobots) {
   const Report report =
       simulate_parts({kFleet, kDrivers, "switch_s = 0.5\nswitch_until_s = 4\nobserve = true"});

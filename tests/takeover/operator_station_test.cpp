@@ -57,6 +57,7 @@ class RecordingStation final : public api::InternalStation {
   void report_loss(LinkId /*link*/, Epoch /*epoch*/, SequenceNumber /*first_sequence*/,
                    std::uint64_t /*count*/) override {}
   void set_relay_delay(Duration /*delay*/) override {}
+  void set_observing_only(bool value) override { is_observing_only = value; }
   void inherit_paths(LinkId /*link*/, LinkId /*previous*/) override {}
   std::vector<std::byte> exchange_credential(Payload next) override {
     return std::exchange(credential, {next.begin(), next.end()});
@@ -64,6 +65,7 @@ class RecordingStation final : public api::InternalStation {
 
   std::vector<Message> messages;
   SendId next_send_id = 0;
+  bool is_observing_only = false;
   bool has_grant = false;
   std::vector<std::byte> credential;
   std::array<GrantError, kGatewayCount> grant_errors{};
@@ -174,6 +176,18 @@ TEST_F(OperatorStationTest, OnlyGatewayAndStandbyOfRobotGetItsSteadyRequests) {
     ASSERT_THAT(take_requests(kFirst),
                 ElementsAre(Pair(1, LeaseAction::renew), Pair(3, LeaseAction::renew)));
   }
+}
+
+TEST_F(OperatorStationTest, LinksAreEconomicalOnlyWhileItObservesWithoutTakeover) {
+  run_tick();
+  EXPECT_FALSE(endpoint.is_observing_only);
+  observe_robot(kFirst);
+  run_tick();
+  EXPECT_TRUE(endpoint.is_observing_only);
+  acquire_lease(kSecond);
+  EXPECT_FALSE(endpoint.is_observing_only);
+  run_tick();
+  EXPECT_FALSE(endpoint.is_observing_only);
 }
 
 class RecoveryLogTest : public OperatorStationTest {

@@ -52,6 +52,9 @@ void GatewayLink::open_session(TimePoint now, const endpoint::SessionSetup& setu
   for (const auto& [path_id, path] : paths_) {
     robot::apply_path(now, session, path_id, path);
   }
+  if (setup.config.transfer.policy.profile != config_.policy.profile) {
+    session.get_connection().set_profile(now, config_.policy.profile);  // Since the Request.
+  }
   destination_.connection_id = session.get_id();
   gateway_ = session.get_peer();
   open_time_ = now;

@@ -9,10 +9,13 @@ namespace mpdgram::station {
 /// Keeps an operator connected to one gateway, under any of the keys and addresses that it has had.
 class GatewayLink {
  public:
-  /// The references must outlive the link, which sees later changes to `paths`.
+  /// The references must outlive the link, which sees later changes to `config` and `paths`.
   GatewayLink(const robot::RobotCoreConfig& config, const robot::LocalPaths& paths,
               endpoint::SessionTable& sessions, RingQueue<Event>& events, RandomSource& random)
-      : paths_(paths), sessions_(sessions), search_(config, paths, events, random) {}
+      : config_(config),
+        paths_(paths),
+        sessions_(sessions),
+        search_(config, paths, events, random) {}
 
   /// In `gateways`, the entries of all other links must be retired.
   void set_gateways(TimePoint now, std::span<const robot::KnownGateway> gateways, PeerId first);
@@ -53,6 +56,7 @@ class GatewayLink {
   /// Leaves a draining gateway once the robots have moved, and no datagram arrives.
   void follow_drain(TimePoint now, endpoint::Session& session);
 
+  const robot::RobotCoreConfig& config_;
   const robot::LocalPaths& paths_;
   endpoint::SessionTable& sessions_;
   robot::GatewaySearch search_;

@@ -132,6 +132,15 @@ class StationCoreImpl final : public endpoint::BasicCore<StationCore> {
 
   void set_relay_delay(Duration delay) override { get_endpoint_context().relay_delay = delay; }
 
+  void set_observing_only(TimePoint now, bool is_observing_only) override {
+    const Profile profile = is_observing_only ? Profile::economy : config_.policy.profile;
+    if (std::exchange(link_config_.policy.profile, profile) != profile) {
+      get_sessions().modify_sessions(now, [&](endpoint::Session& session) {
+        session.get_connection().set_profile(now, profile);
+      });
+    }
+  }
+
   std::vector<std::byte> exchange_credential(TimePoint now, Payload credential) override {
     auto previous = std::exchange(config_.credential, {credential.begin(), credential.end()});
     link_config_.credential = config_.credential;

@@ -22,6 +22,7 @@ class StationCore : public robot::InitiatorCore {
                            std::uint64_t count) = 0;
   virtual void inherit_paths(TimePoint now, LinkId link, LinkId previous) = 0;
   virtual void set_relay_delay(Duration delay) = 0;
+  virtual void set_observing_only(TimePoint now, bool is_observing_only) = 0;
   virtual std::vector<std::byte> exchange_credential(TimePoint now, Payload credential) = 0;
 };
 

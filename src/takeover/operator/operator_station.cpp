@@ -22,6 +22,7 @@ Result<void> OperatorStation::acquire_lease(PeerId robot, std::string_view name,
     if (const PeerId previous = std::exchange(driven_robot_, robot); previous != robot) {
       release_lease(previous);
     }
+    context_.endpoint.set_observing_only(false);
     client->acquire_lease(lease_id);
   });
 }
@@ -118,6 +119,9 @@ void OperatorStation::handle_tick(TimePoint now) {
       entry = robots_.erase(entry);
     }
   }
+  context_.endpoint.set_observing_only(
+      !robots_.empty() &&
+      std::ranges::none_of(robots_, [](const auto& entry) { return entry.second.has_takeover(); }));
 }
 
 void OperatorStation::handle_timeout(TimePoint now) {

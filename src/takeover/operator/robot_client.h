@@ -74,6 +74,7 @@ class RobotClient {
   [[nodiscard]] StreamId get_stream_id() const { return stream_.get_id().value_or(StreamId{}); }
   [[nodiscard]] const AccessChange& get_access() const { return access_; }
   [[nodiscard]] const std::string& get_holder_name() const { return view_.get_holder_name(); }
+  [[nodiscard]] bool has_takeover() const { return !takeovers_.empty(); }
   /// Returns the link through which the robot last sent, or null.
   [[nodiscard]] const Link* get_link() const { return robot_link_; }
   [[nodiscard]] DatagramPosition get_next_command_position() const;
