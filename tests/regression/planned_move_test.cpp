@@ -574,7 +574,7 @@ traffic = [{direction = "down", peer = "operator", priority = "high", rate_pps =
 }
 
 // It needs no move, but a move to a more distant gateway can start it.
-TEST(OpenRelayIssueTest, FramesBesideMessagesCrossLegsThatLeaveLittleTime) {
+TEST(RelayedMessageTest, FramesBesideMessagesCrossLegsThatLeaveLittleTime) {
   const Report report = simulate_text(R"(duration_s = 10
 warmup_s = 3
 robots = 4
@@ -582,9 +582,7 @@ path = [{name = "a", delay_ms = 34, jitter_ms = 1, rate_mbps = 5}]
 operator = [{name = "driver", robots = [0, 4], delay_ms = 34, rate_mbps = 5}]
 traffic = [{peer = "operator", rate_pps = 80, burst = 2, size_bytes = 800},
            {peer = "operator", rate_pps = 1.6, size_bytes = 120000, lifetime_ms = 1400}])");
-  const double lost_count = report.get_number("/takeovers/accepted_and_lost");
-  expect_known_issue("Long messages make relayed datagrams late on distant legs", lost_count == 0,
-                     fmt::format("{} datagrams were lost", lost_count));
+  EXPECT_EQ(report.get_number("/takeovers/accepted_and_lost"), 0);
 }
 
 TEST(PlannedMoveTest, KeepsUplinkMessageBesideShortDatagramsOfItsChannel) {
