@@ -20,6 +20,7 @@ TABLE_PATTERN = re.compile(r"(<!-- table: (\w+) -->\n\|.*\n\|.*\n)((?:\|.*\n)+)"
 REFERENCES = ["lowest-rtt + ccid2", "round-robin + ccid2"]
 FIRST = "first_500ms_on_time_ratio"
 NEXT = "next_500ms_on_time_ratio"
+SILENT_DEATH_INDEX = 1  # Among the events of stress/path-failures.
 SECONDS_PER_30_DAYS = 30 * 86400
 # The robot counts that differ from the scenario's own, by the prefix of its name.
 ROBOT_COUNTS = {"fleet/": 300, "single-robot/": 20, "stress/long-outage": 40, "fleet": 100}
@@ -97,7 +98,9 @@ def compare_profiles(simulator: Simulator, index: int, _: str) -> Iterable[str]:
         yield [runs.format_percent("on_time_ratio", digits=2),
                *map(runs.format_latency, ("video", "telemetry", "command")),
                f"{runs.get_mean('feedback_packets_per_datagram'):.2f}",
-               runs.format_percent("wire_overhead_ratio")][index]
+               runs.format_percent("wire_overhead_ratio"),
+               simulator.run_scenario("stress/path-failures", *policy).format_percent(
+                   "events", SILENT_DEATH_INDEX, FIRST)][index]
 
 
 def compare_path_failures(simulator: Simulator, index: int, _: str) -> Iterable[str]:
@@ -105,8 +108,7 @@ def compare_path_failures(simulator: Simulator, index: int, _: str) -> Iterable[
     runs = run_policy("resilient")
     return [runs.format_fault(index), runs.format_worst_percent("events", index, FIRST),
             runs.format_percent("events", index, NEXT),
-            *(run_policy(policy).format_fault(index)
-              for policy in ("low-latency", "economy", *REFERENCES))]
+            *(run_policy(policy).format_fault(index) for policy in REFERENCES)]
 
 
 def describe_path_deaths(simulator: Simulator, _: int, label: str) -> Iterable[str]:
