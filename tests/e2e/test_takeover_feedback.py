@@ -44,18 +44,33 @@ def test_robot_learns_rate_and_dropped_frames_of_slow_operator(start_session):
     clients.wait_until(has_feedback, "the robot has a loss hint and the operator's rate")
 
 
-def test_loss_on_operator_leg_is_hinted_to_robot(start_session):
+def test_loss_on_operator_leg_is_hinted_to_robot(start_session, real_time):
     clients, robot, operator = start_session("delay_ms = 5\nloss_percent = 5\n")
-    payloads_by_send_id = {}
+    send_ids_by_payload = {}
 
-    def get_hinted_payloads():
+    def list_received_ids():
+        return [send_ids_by_payload[payload] for payload in operator.get_payloads()]
+
+    def list_hinted_ids():
+        return {hint.first_send_id + offset
+                for hint in robot.get_events(mpdgram.LossHint) for offset in range(hint.count)}
+
+    def list_lost_ids():
         payload = os.urandom(8)
-        payloads_by_send_id[offer_batch(robot, [payload], lifetime=2)] = payload
-        hints = robot.get_events(mpdgram.LossHint)
-        return len(hints) >= 5 and {payloads_by_send_id[hint.first_send_id] for hint in hints}
+        if (send_id := offer_batch(robot, [payload], lifetime=2)) is not None:
+            send_ids_by_payload[payload] = send_id
+        received_ids = list_received_ids()
+        missing_ids = {send_id for send_id in send_ids_by_payload.values()
+                       if received_ids and received_ids[0] < send_id < received_ids[-1]
+                       } - set(received_ids)
+        return len(missing_ids) >= 15 and missing_ids
 
-    hinted_payloads = clients.wait_until(get_hinted_payloads, "the robot has five hints")
-    assert len(hinted_payloads - set(operator.get_payloads())) > len(hinted_payloads) / 2
+    lost_ids = clients.wait_until(list_lost_ids, "15 datagrams are lost")
+    clients.wait_until(lambda: lost_ids <= list_hinted_ids(), "each of them has a hint")
+    # A delay of one process by tens of milliseconds causes false hints.
+    hinted_ids = list_hinted_ids()
+    real_time.check_condition(len(hinted_ids - set(list_received_ids())) > len(hinted_ids) / 2,
+                              "most hints name a lost datagram")
 
 
 def test_command_is_delivered_only_if_application_of_robot_got_it(start_session):
