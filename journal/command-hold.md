@@ -14,7 +14,7 @@ and their columns are the percent of the commands of the first 500 ms that misse
 | Age, tolerance | p99, ms | The fast path dies | The slow one | Only the fast downlink |
 | --- | --- | --- | --- | --- |
 | **Before: a planned confirmation** | 58.5 | 0.60 | 0.65 | 4.2 |
-| A reviewer's prototype: 12 ms, 20 ms | 41.4 | 1.57 | 0.29 | 8.8 |
+| A reviewing model's prototype: 12 ms, 20 ms | 41.4 | 1.57 | 0.29 | 8.8 |
 | **`resilient`: a packet after the offer, none** | 51.0 | 0.19 | 0.55 | 5.0 |
 | 0, 8 ms | 48.5 | 0.23 | 0.23 | 6.5 |
 | 0, 20 ms | 46.5 | 0.32 | 0.09 | 7.3 |

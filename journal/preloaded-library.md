@@ -3,7 +3,7 @@
 ## The problem
 
 A datagram cannot be taken back from a UDP socket. After a pause of 1 s, ffmpeg, GStreamer, Python and Node each read 17 to 19
-datagrams older than 200 ms (a reviewer's measurement). Linux also has no evidence of a read, so such a program could get no true
+datagrams older than 200 ms (a reviewing model's measurement). Linux also has no evidence of a read, so such a program could get no true
 `delivered`. Only code inside its receive calls can check the deadline and state the read.
 
 ## Decisions

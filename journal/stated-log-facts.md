@@ -40,5 +40,5 @@ mutations of the rules fails 4 to 17 of 20 seeds; one of them only after live co
 
 - About 80 bytes per segment, in the block of its first commit.
 - Lost synced writes at a crash show as `unverified` until the receiver has restarted. A whole connection that an operator's disk has lost stays `unverified`.
-- In older logs, a crash is listed per link, and per group of workers whose segments overlap (per worker was tried, and was a regression for a tester), a segment without a connection has no robot, and a connection that was lost whole is `unverified`.
+- In older logs, a crash is listed per link, and per group of workers whose segments overlap (per worker was tried, and was a regression for a testing model), a segment without a connection has no robot, and a connection that was lost whole is `unverified`.
 - Rows of clients that alternate are no longer merged.

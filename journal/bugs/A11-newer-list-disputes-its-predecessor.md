@@ -19,7 +19,7 @@ gateway's only valid address. A rollout that had reached only one gateway at the
 A member of the list in use that publishes a newer one disputes nothing while the text is missing. A dispute returns only to a generation that has
 the disputing gateway's address. A thief gains nothing by that: an honest gateway still disputes from its established address.
 
-The first version applied the second rule to newer lists only. Another tester stranded 18 of 18 robots with an older list and with a second move.
+The first version applied the second rule to newer lists only. Another model stranded 18 of 18 robots with an older list and with a second move.
 
 ## Test
 

@@ -15,7 +15,7 @@ The driver aborted the endpoint on the loop's thread, and an abort commits the l
 ## Fix
 
 The driver marks the endpoint as closed and frees it in a thread. The end of the block waits for that thread.
-A second tester showed that a cancelled block and `close` returned earlier, so that reopening the robot failed. They now wait too.
+A second model showed that a cancelled block and `close` returned earlier, so that reopening the robot failed. They now wait too.
 
 ## Test
 

@@ -16,7 +16,7 @@ The driver took the block to be unaware of the failure unless one of its waits h
 
 The driver cancels only after 2 s, and not at all if the failure's traceback has a frame of the block.
 
-A first version cancelled at once if no task had left its `await`, and never if the block had. A second tester showed that this hangs
+A first version cancelled at once if no task had left its `await`, and never if the block had. A second model showed that this hangs
 a loop with two waits, and cuts off an async generator, whose position is not visible. A third showed the same hang beside a receiving task, so no position is compared any more.
 
 ## Test

@@ -18,7 +18,7 @@ The standby stays usable while all other paths are too slow for 150 ms and for a
 
 - Control leaves a path from 135 ms, so with a delay just below 150 ms, 41 to 92% of the flow arrived. The rule now has the same margin, which gives 100%, or 94% with 25 ms of jitter.
 - Before a takeover, no short lifetime flows towards the robot. Lease requests stayed on the primary, and the operator found the paths too slow. A takeover's `high` traffic
-  now needs no such flow. On real daemons, all 12 robots of the tester's script have 100% (one run).
+  now needs no such flow. On real daemons, all 12 robots of the testing model's script have 100% (one run).
 
 ## Test
 

@@ -15,12 +15,12 @@ The default state directory depends only on the key, and `learned-gateways` was 
 
 ## Fix
 
-The file records the configured keys, and each fleet keeps its own. At first any key in the file matched. A second tester showed that
+The file records the configured keys, and each fleet keeps its own. At first any key in the file matched. A second model showed that
 a gateway which had moved from production to staging then still selected production, as a former or revoked key. Even a listed key can be outdated, so an
-operator now uses only a file with exactly its configured keys. At first a new file inherited only the revocations of its configured keys, and a third tester drove through a
+operator now uses only a file with exactly its configured keys. At first a new file inherited only the revocations of its configured keys, and a third model drove through a
 revoked gateway after changing the set. The revocations of all files now apply.
 A robot keeps an older release's file without that record, since it may be its only way to connect. An operator keeps it if it has a configured key or
-address: a tester showed that keys alone lost the list of an operator that had only ever known a gateway's previous key.
+address: a testing model showed that keys alone lost the list of an operator that had only ever known a gateway's previous key.
 
 ## Test
 

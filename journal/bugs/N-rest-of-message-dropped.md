@@ -18,7 +18,7 @@ The exemption of messages from the waits for control never applied: it tested fo
 ## Fix
 
 The last packet is judged by its own size, and the rest of a batch tries a standby before it is dropped. Omitting the extra idle periods
-up to 300 ms was [reverted](N-standby-and-idle-period-regressions.md). The exemption is deleted. Simulated, 8 seeds, percent of the messages of the tester's cases:
+up to 300 ms was [reverted](N-standby-and-idle-period-regressions.md). The exemption is deleted. Simulated, 8 seeds, percent of the messages of the testing model's cases:
 
 | Build | 100000 | 200775 | 200937 | 201457 | 300107 |
 | --- | --- | --- | --- | --- | --- |

@@ -35,7 +35,7 @@ A flow that is too large for the standby stays on the slow primary, where freque
 
 ## Frequent control
 
-Another tester showed that this cost was worse than the bug: beside 20 control datagrams per second, all that stayed on the primary was accepted and lost, a small `high` flow too.
+Another model showed that this cost was worse than the bug: beside 20 control datagrams per second, all that stayed on the primary was accepted and lost, a small `high` flow too.
 From 10 batches per second, long lifetimes therefore follow to any standby, and the excess gets would-block. `LongLifetimeFollowsFrequentControlToNarrowStandby` had 0% before.
 
 ## Open

@@ -19,7 +19,7 @@ of which the child had copies.
 The process that opened a client shuts its sockets down. UDP sockets and the lock are replaced in the child by a handler of
 `pthread_atfork`, for which the parent waits. At first a child closed them only when it destroyed its copy, which most never do.
 
-A tester then found three faults in Python. A child freed a client that a thread of the parent was changing (4 of 1,476 children aborted),
+A testing model then found three faults in Python. A child freed a client that a thread of the parent was changing (4 of 1,476 children aborted),
 so it now abandons an endpoint that was in a call. The exit hook detached the client of a daemonized child, and wrote to a descriptor that a
 child had reused, so it now leaves clients and inherited endpoints to the kernel.
 

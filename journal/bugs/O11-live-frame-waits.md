@@ -14,7 +14,7 @@ The sink took a frame whose timestamp is ahead of the clock for that of a file. 
 
 ## Fix
 
-The sink asks whether its source is live. A second tester then saw a backlog arrive 600 ms old, because negative ages were clamped to 0 before the
+The sink asks whether its source is live. A second model then saw a backlog arrive 600 ms old, because negative ages were clamped to 0 before the
 estimate of the usual delay. The estimate now includes the lead.
 
 ## Test

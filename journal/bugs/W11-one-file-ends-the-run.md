@@ -17,7 +17,7 @@ Every failure to list or read was fatal, and the version was checked before the 
 
 Such inputs are reported and skipped, and a segment that vanishes between two passes withdraws the coverage of its
 connections. A header whose checksum fits a known version is corrupt, not newer. A cycle of symbolic links is followed
-once. A tester found that an unreadable log directory then gave exit status 0, so any but `lost+found` gives 1.
+once. A testing model found that an unreadable log directory then gave exit status 0, so any but `lost+found` gives 1.
 
 ## Test
 

@@ -19,7 +19,7 @@ identifiers, so no output can serve both by that field alone.
 
 | Option | Result |
 | --- | --- |
-| Each client counts from a random base | Not built. Unique, but it breaks programs that rely on the count from 0, such as a tester's history checker |
+| Each client counts from a random base | Not built. Unique, but it breaks programs that rely on the count from 0, such as a testing model's history checker |
 | Only a daemon's first sender counts from 0 | Not built. It breaks them at their first restart |
 | Log the client's identifier only for `unknown` outcomes | Not built. A crash would lose those of all outstanding datagrams |
 | Log the client's identifier, and omit it from a row where it is ambiguous | Chosen |

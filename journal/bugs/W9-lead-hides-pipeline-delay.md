@@ -17,7 +17,7 @@ Behind `tsdemux`, frames that a queue held for 600 ms arrived with `pipeline-del
 The lead is measured at the first pad of the chain, if the stream is live there. The sink's own pad cannot decide that: behind `identity sync=true` a file
 seems live, and the frames in its queue would be stale.
 
-A second tester showed that the first version stopped the picture behind `imagefreeze` or a selector, whose frames have other timestamps. The second version applied the
+A second model showed that the first version stopped the picture behind `imagefreeze` or a selector, whose frames have other timestamps. The second version applied the
 lead only to a frame whose timestamp that pad had seen, so `videorate` still hid the delay.
 
 Now every pad of the chain is observed, and the lead is that of the first pad that has seen the frame's timestamp. If the element before that pad changes the lag by
