@@ -56,6 +56,22 @@ TEST_P(LossTimerTest, RobotThatIsNotDrivenWaitsForStalledPath) {
   EXPECT_EQ(receiver.deliveries.size(), 2);
 }
 
+TEST_P(LossTimerTest, RelayWaitsForDatagramThatCanStillCrossSecondLeg) {
+  receiver.transfer->set_weight(1);
+  receiver.transfer->get_receiver().set_relay_delay(20ms);
+  stall_first_path(85ms);  // The datagram arrives 35 ms before its deadline.
+  EXPECT_EQ(receiver.deliveries.size(), 2);
+}
+
+TEST_P(LossTimerTest, RelayReleasesSuccessorInTimeForSecondLeg) {
+  receiver.transfer->set_weight(1);
+  receiver.transfer->get_receiver().set_relay_delay(20ms);
+  stall_first_path(120ms);
+  ASSERT_EQ(receiver.deliveries.size(), 1);
+  // The age bound adds the reverse delay of 15 ms, and a timer may be 8 ms late.
+  EXPECT_LT(receiver.deliveries.front().true_age, kDefaultLifetime - 15ms - 20ms - 8ms);
+}
+
 TEST_P(LossTimerTest, DatagramOnClosedPathDelaysNoSuccessor) {
   receiver.transfer->set_weight(1);
   set_loss_ratio(0, 1);

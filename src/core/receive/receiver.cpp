@@ -7,8 +7,9 @@ namespace {
 
 /// How late the timers of an overloaded endpoint may be. One pass over its connections takes 20 ms.
 constexpr Duration kOverloadTimerMargin = 40ms;
-/// Covers a late timer, and the jitter and the backlog of the second leg.
-constexpr Duration kRelayMargin = 20ms;
+/// Covers a late timer, and the jitter of the second leg. A larger margin discards the datagrams
+/// that a modem's handover has delayed, and that can still be on time (journal/video-freezes.md).
+constexpr Duration kRelayMargin = 10ms;
 /// A shorter wait would drop the datagrams of a slower path that works.
 constexpr Duration kMinRelayWait = 25ms;
 /// How soon a loss is checked again that unread packets may still disprove.
