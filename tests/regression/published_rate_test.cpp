@@ -42,6 +42,19 @@ TEST(PublishedRateTest, CamerasUseSharedBottleneckWithoutMisses) {
   EXPECT_GT(report.get_on_time_ratio(), kPromisedRatio);
 }
 
+TEST(PublishedRateTest, CamerasUseHalfOfStallingLinksThatReportTheirQueues) {
+  constexpr std::string_view kScenario = R"(duration_s = 12
+    warmup_s = 2
+    group = [{driven = true}]
+    path = [{name = "a", delay_ms = 20, rate_mbps = 6, queue_report_ms = 5, handovers_per_minute = 120},
+            {name = "b", delay_ms = 35, rate_mbps = 4, queue_report_ms = 5, handovers_per_minute = 120}])";
+  const double rate = compute_mean({kScenario, make_cameras()}, 4, [](const Report& report) {
+    EXPECT_GT(report.get_on_time_ratio(), kPromisedRatio);
+    return get_megabits_per_second(report, 10);
+  });
+  EXPECT_GT(rate, 4.4);
+}
+
 TEST(PublishedRateTest, TakeoverHasFullRateWithinASecond) {
   const Report report = simulate_parts({R"(duration_s = 5
     warmup_s = 4.5

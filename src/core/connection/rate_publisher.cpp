@@ -34,6 +34,33 @@ constexpr double kPlateauFactor = 1.1;
 /// The spikes of a saturation lower the rate only to this share of it, which empties the queue.
 constexpr double kMinSaturationShare = 0.7;
 
+/// A link counts as the path's bottleneck for this long after its local queue was long. That queue
+/// shows a dip at once, so the link needs a smaller penalty, and may exceed its mean rate.
+constexpr Duration kLocalBottleneckDuration = 10s;
+constexpr double kLocalSpikePenalty = 7;
+constexpr double kMaxRatioToMeanRate = 1.5;
+/// Between these backlogs, the rate of such a link falls linearly to the share below.
+constexpr Duration kMinLimitingBacklog = 16ms;
+constexpr Duration kMaxLimitingBacklog = 32ms;
+constexpr double kMinBacklogShare = 0.2;
+/// For this long, a local queue explains a queue that feedback reports.
+constexpr Duration kLocalQueueFeedbackDelay = 300ms;
+
+/// Returns the part of `link_rate` that meets deadlines on the path of `estimate`.
+double compute_usable_rate(TimePoint now, const path::PathEstimate& estimate, double link_rate) {
+  const estimation::PathModel& model = estimate.owner->sender.get_model();
+  if (now >= estimate.local_congestion_time + kLocalBottleneckDuration) {
+    return link_rate / (1 + kSpikePenalty * model.get_spike_ratio());
+  }
+  if (const double mean_rate = model.get_link().get_mean_rate(); link_rate >= mean_rate) {
+    link_rate = std::min(model.get_link().get_rate(now), kMaxRatioToMeanRate * mean_rate);
+  }
+  const double excess = divide_durations(estimate.backlog - kMinLimitingBacklog,
+                                         kMaxLimitingBacklog - kMinLimitingBacklog);
+  return link_rate * std::lerp(1.0, kMinBacklogShare, std::clamp(excess, 0.0, 1.0)) /
+         (1 + kLocalSpikePenalty * model.get_spike_ratio());
+}
+
 bool has_queue(const estimation::PathModel& model) {
   return model.get_spike_ratio() > kSaturationSpikeRatio &&
          model.get_queue_delay() > kSaturationDelay;
@@ -55,7 +82,7 @@ void RatePublisher::handle_acknowledgement(TimePoint now, const path::Path& path
   double throughput = 0;
   for (const path::PathEstimate& estimate : estimates) {
     const estimation::PathModel& model = estimate.owner->sender.get_model();
-    if (!has_queue(model)) {
+    if (!has_queue(model) || now < estimate.local_congestion_time + kLocalQueueFeedbackDelay) {
       return;
     }
     throughput += model.get_throughput(now);
@@ -88,8 +115,7 @@ SendRate RatePublisher::compute_rate(TimePoint now) const {
         std::min(path.get_model().get_link_rate(now),
                  context_.config.is_relay_leg ? congestion::kUnlimited : proven_rate);
     max_path_rate = std::max(max_path_rate, std::min(link_rate, path.get_rate_limit(now)));
-    rate += std::min(link_rate / (1 + kSpikePenalty * path.get_model().get_spike_ratio()),
-                     path.get_rate_limit(now));
+    rate += std::min(compute_usable_rate(now, estimate, link_rate), path.get_rate_limit(now));
   }
   if (now < saturation_time_ + kSaturationInterval) {
     rate = std::max(rate, kMinSaturationShare * std::min(saturation_rate_, max_path_rate));

@@ -25,6 +25,10 @@ class LocalQueue {
     busy_seconds_ = is_busy ? busy_seconds_ * retention + seconds : 0;
     drained_bytes_ = is_busy ? drained_bytes_ * retention + drained_bytes : 0;
     expiry_ = now + 100ms;
+    // The queue has existed for 15 ms, and needs over 25 ms at the measured rate.
+    if (busy_seconds_ > 0.015 && bytes * busy_seconds_ > 0.025 * drained_bytes_) {
+      congestion_time_ = now;
+    }
   }
 
   /// Raises the delays of `estimate` to those of this queue. The bottleneck may be elsewhere, so a
@@ -33,6 +37,7 @@ class LocalQueue {
     if (now >= expiry_) {
       return;
     }
+    estimate.local_congestion_time = congestion_time_;
     // One packet at the link's usual rate bounds the result at the start and during a stall.
     const double rate = (drained_bytes_ + congestion::kSegmentSize) /
                         (busy_seconds_ + congestion::kSegmentSize / estimate.capacity);
@@ -46,6 +51,7 @@ class LocalQueue {
   double bytes_ = 0;
   TimePoint start_time_ = kDistantPast;
   TimePoint expiry_ = kDistantPast;
+  TimePoint congestion_time_ = kDistantPast;
   double busy_seconds_ = 0;
   double drained_bytes_ = 0;
 };

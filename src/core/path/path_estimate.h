@@ -26,6 +26,8 @@ struct PathEstimate {
   bool is_congested_by_move = false;  ///< See PathSender::is_congested_by_move.
   /// When the peer was last heard on the path.
   TimePoint confirmation_time = kDistantPast;
+  /// When the LocalQueue was last long, if it is still reported.
+  TimePoint local_congestion_time = kDistantPast;
   Duration smoothed_rtt{};
   /// The age bound that a packet would gain in transit: on the idle path, behind the subflow's own
   /// packets, and with the delay that the latest packets met.
