@@ -165,3 +165,32 @@ The repeated surveys raised the overhead of a short run of a sparse robot with f
 
 5. Does a power loss contradict a `delivered` with log format 4, for library endpoints and for gateway daemons with receipts? Does the check fail without `fdatasync`? One machine cannot drop the unsynced writes of one host among several. Seven small machines answer that.
 6. Do the targets of questions 2 and 3 hold once no machine's network is near its packet limit? 12,000 robots on 72 gateways answer that, with the same traffic.
+
+### Power loss
+
+This is 4b634249, with `power-loss.toml` reduced to 60 robots. A random machine lost its unsynced writes every 3 to 5 s, and its processes started again half a second later. All four runs are valid.
+
+| Run | Power losses | `delivered` outcomes | Contradicted | On time, % |
+| --- | --- | --- | --- | --- |
+| `mpdgram run`: three gateway and three robot machines, 100 s | 14 of gateways, 7 of robots | 1,392,267 | 0 | 98.05 |
+| `mpdgram load`: three gateway daemons, on disks of 400 operations per second, 100 s | 17 | 1,441,554 | 0 | 99.08 |
+| The first without `fdatasync`, 30 s | 1, 1 | 411,191 | 35,271 | 99.12 |
+| The second without it, on fast disks, 30 s | 1 | 416,130 | 47,562 | 99.45 |
+
+No run had another violation. Operators' logs and UDP channels' receipts were not part of these runs.
+
+### More gateways
+
+This is 4b634249 again, on 90 machines of 6 cores and 160 of 4. They were worse than those of the earlier series: the median one lost 40% of its processor time, and a tenth over 67%.
+A first run on all of them did not start, because one generator fell 15 s behind. We selected machines by their steal time, which changed within a minute. Both runs are invalid.
+
+| No fault, 16 s | On time, % | The median robot machine's robots | Worst gateways' robots | Planned moves | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 72 gateways, 115 robot machines | 94.5 | 98.3 | 18, 24, 63 | 8,198 | 50 `silent_reset` |
+| 36 and 64, at half the rate | 93.1 | 97.5 | 43, 55, 76 | 6,612 | 181 `silent_reset` |
+
+So more machines did not help: there are more bad ones among them. The runs found two faults.
+
+- **The violations were the runner's.** One and two generators fell 15 s behind and exited. Their robots had stopped in virtual time, but were recorded as killed only at the exit. A test that stops a generator had 10 such violations, and has none since the robots end at their own time.
+  That also fits the earlier runs with generators that exited.
+- **Robots stayed at starved gateways,** which is why those on good machines missed 2%. See [ingress-queue.md](ingress-queue.md).
