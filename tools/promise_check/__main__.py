@@ -24,7 +24,7 @@ from .gateway_list import GatewayList
 from .grant_issuer import GrantIssuer
 from .history import add_resolutions, load_history
 from .injector import PROCESS_TIMEOUT_S, Injector
-from .plan import NODES, Plan
+from .plan import CONSTANT_PHASE_S, NODES, Plan
 from .records import Recorder, Shutdown
 from .report import ExitStatus, check_history
 
@@ -57,13 +57,14 @@ def enter_namespaces(build_directory: Path) -> None:
                           "--kill-child", sys.executable, *sys.orig_argv[1:]])
 
 
-def record_run(builds: Builds, seed: int, fault_duration_s: float) -> None:
+def record_run(builds: Builds, seed: int, fault_duration_s: float, is_safety_only: bool) -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)  # For the lease.
     create_keys(builds.default_directory / "mpdgram")
     gateway_list = GatewayList(builds.default_directory / "mpdgram")
     issuer = GrantIssuer(builds.default_directory / "mpdgram")
-    plan = Plan(seed, time.time() + STARTUP_DURATION_S, fault_duration_s)
+    plan = Plan(seed, time.time() + STARTUP_DURATION_S, fault_duration_s,
+                0 if is_safety_only else CONSTANT_PHASE_S)
     Path("plan.pickle").write_bytes(pickle.dumps(plan))
     executor = ThreadPoolExecutor(len(NODES) + len(issuer.holders))
     renewals = executor.map(lambda node: issuer.follow_plan(plan, node), issuer.holders)
@@ -89,7 +90,7 @@ def main() -> ExitStatus:
     gc.disable()  # The history has millions of objects and no reference cycles.
     try:
         if not arguments.recheck:
-            record_run(builds, arguments.seed, arguments.fault_duration_s)
+            record_run(builds, arguments.seed, arguments.fault_duration_s, arguments.safety_only)
         history = load_history(pickle.loads(Path("plan.pickle").read_bytes()))
         status = check_history(add_resolutions(history, binary), arguments.safety_only)
     except (Exception, KeyboardInterrupt):

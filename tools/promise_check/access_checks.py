@@ -59,14 +59,16 @@ def check_access_progress(history: History) -> Iterator[str]:
 
 
 def measure_command_misses_in_switches(history: History) -> Measurement:
-    """On healthy paths, a release or a switch loses no command that a client's daemon accepted."""
+    """On healthy paths, a release or a switch loses no accepted command that a grant permits."""
     misses = []
     for outcome in history.outcomes:
         result = history.find_send_result(outcome)
         if result and NODES[outcome.node].is_long_lived() and outcome.outcome != "refused":
             offset_s = result.capture_time - history.plan.start_time
-            channel = history.offers_by_payload[result.payload_id].channel
-            if (offset_s < PATH_PHASE_S - 1 and CHANNELS[channel].lifetime_s == 0.15
+            lifetime_s = CHANNELS[history.offers_by_payload[result.payload_id].channel].lifetime_s
+            if (offset_s < PATH_PHASE_S - 1 and lifetime_s == 0.15
+                    and result.capture_time + lifetime_s < history.find_grant_end(
+                        outcome.node, "acquire", outcome.robot, result.capture_time)
                     and all(abs(offset_s - death_s) > 0.5 for death_s in PATH_DEATH_OFFSETS_S)):
                 misses.append(result.payload_id not in history.deliveries_by_payload)
     return measure_ratio(misses, 0)

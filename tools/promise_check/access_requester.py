@@ -16,6 +16,8 @@ ACTION_WEIGHTS = {
     Permission.SUPERVISOR: {"acquire": 3, "release": 8, "observe": 2, "unobserve": 2},
     Permission.OBSERVER: {"acquire": 2, "release": 1, "observe": 14, "unobserve": 3},
 }
+# In the constant phase, the other operators drive no robot, and the observations stay as they are.
+CONSTANT_PHASE_ROBOTS = dict(zip(("station-0", "station-1", "holder"), SWITCHED_ROBOTS))
 
 
 class AccessClient(Protocol):
@@ -44,6 +46,9 @@ class AccessRequester:
         generator, weights = self._generator, ACTION_WEIGHTS[self._node.permission]
         action = generator.choices(list(weights), list(weights.values()))[0]
         robot = "" if action == "release" else generator.choice(self._robots)
+        if self._plan.is_constant_phase(start_time):
+            robot = CONSTANT_PHASE_ROBOTS.get(self._node.name, "")
+            action = "acquire" if robot else "release"
         methods: dict[str, Callable[[str], object]] = {
             "acquire": client.acquire_lease, "release": client.release_lease,
             "observe": client.observe_robot, "unobserve": client.unobserve_robot}

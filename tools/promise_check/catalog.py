@@ -243,7 +243,7 @@ TIMING_CHECKS: dict[Callable[[History], timing_checks.Measurement], Mutation] = 
         change_field("events", "is_planned_move", lambda _: False, step=1),
     move_checks.measure_failover_delay_s:
         remove_records("deliveries", lambda delivery: delivery.sequence < 200),
-    move_checks.measure_final_robots_per_gateway: move_robots_to_one_gateway,
+    move_checks.measure_load_imbalance: move_robots_to_one_gateway,
     access_checks.measure_command_misses_in_switches:
         remove_records("deliveries", lambda delivery: delivery.sequence % 10 == 0),
     access_checks.measure_dead_path_report_delay_s:

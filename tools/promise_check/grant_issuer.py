@@ -47,6 +47,7 @@ class GrantIssuer:
         generator = plan.make_generator("grants", node.name)
         while time.time() < plan.traffic_end_time:
             action = generator.choices(list(ACTION_WEIGHTS), list(ACTION_WEIGHTS.values()))[0]
+            action = "renew" if plan.is_constant_phase(time.time()) else action
             robots = generator.sample(SWITCHED_ROBOTS, generator.randint(1, 2))
             self._write_grant(node, "observer" if action == "demote" else "driver",
                               tuple(robots) if action == "narrow" else SWITCHED_ROBOTS)

@@ -186,7 +186,8 @@ class History:
                                 and fault.end_time > call.start_time]
                 requests[call.node, call.action, call.robot].append(Request(
                     call.start_time, call.end_time,
-                    min([self._find_grant_end(call), *(other.start_time for other in cancellations),
+                    min([self.find_grant_end(call.node, call.action, call.robot, call.start_time),
+                         *(other.start_time for other in cancellations),
                          *(fault.start_time for fault in terminations)]),
                     min([self.find_exit(call.node, call.end_time).time,
                          *(other.end_time for other in cancellations if other.is_accepted)])))
@@ -227,15 +228,14 @@ class History:
     def list_grants(self, node: str) -> list[records.Grant]:
         return [grant for grant in self.grants if grant.node == node]
 
-    def _find_grant_end(self, call: records.AccessCall) -> float:
-        """Return the first time from which some gateway may refuse the request of `call`."""
-        grants = [grant for grant in self.list_grants(call.node)
-                  if grant.expiry_time > call.start_time]
+    def find_grant_end(self, node: str, action: str, robot: str, start_time: float) -> float:
+        """Return the first time from which some gateway may refuse a request of `start_time`."""
+        grants = [grant for grant in self.list_grants(node) if grant.expiry_time > start_time]
         end_times = [fault.start_time for fault in self.faults
-                     if (fault.node, fault.kind) == (call.node, "REMOVE_ISSUER")
-                     and fault.end_time + GRANT_RELOAD_DELAY_S > call.start_time]
+                     if (fault.node, fault.kind) == (node, "REMOVE_ISSUER")
+                     and fault.end_time + GRANT_RELOAD_DELAY_S > start_time]
         for grant, renewal_time in zip(grants, [*(item.time for item in grants[1:]), math.inf]):
-            if not grant.permits(call.robot, call.action == "acquire"):
+            if not grant.permits(robot, action == "acquire"):
                 end_times.append(grant.time)
             if renewal_time + GRANT_RELOAD_DELAY_S > grant.expiry_time:
                 end_times.append(grant.expiry_time)

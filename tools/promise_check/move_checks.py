@@ -1,15 +1,22 @@
 """Timing checks of planned moves, failover and balance, in the phases with healthy paths."""
 
 import math
+import statistics
 from collections import Counter, defaultdict
 
 from .history import History, Request, is_observer
 from .plan import CHANNELS, LEASED_ROBOT, NODES, Role, list_nodes
 from .records import ConnectionEvent
+from .relay_checks import is_relayed
 from .timing_checks import Measurement, has_fast_feedback, measure_misses, measure_ratio
 
 MAX_FAILOVER_DELAY_S = 0.3
 MAX_LOAD_FACTOR = 1.3
+LOAD_WINDOW_S = 10.0
+CONNECTION_LOAD = 20  # In datagrams per second.
+# A robot moves only if two loads differ by this multiple of its own. Below 2, robots with equal
+# loads must reach the best distribution.
+MIN_LOAD_DIFFERENCE_FACTOR = 1.5
 SETTLING_DURATION_S = 0.5  # From an access call to the reset that it causes.
 
 
@@ -100,13 +107,30 @@ def measure_failover_delay_s(history: History) -> Measurement:
     return Measurement(max(delays, default=0), MAX_FAILOVER_DELAY_S, len(delays))
 
 
-def measure_final_robots_per_gateway(history: History) -> Measurement:
-    """The greatest number of robots on one gateway, at the end of the recovery phase."""
+def estimate_robot_loads(history: History, end_time: float) -> dict[str, float]:
+    """Return each robot's datagrams per second on its own leg and on those of its operators."""
+    start_time = end_time - LOAD_WINDOW_S
+    counts = Counter(packet.node for packet in history.packets
+                     if packet.ends_datagram and start_time <= packet.time < end_time)
+    counts.update(delivery.robot for delivery in history.deliveries
+                  if is_relayed(delivery) and start_time <= delivery.time < end_time)
+    return {robot.name: counts[robot.name] / LOAD_WINDOW_S + CONNECTION_LOAD
+            for robot in list_nodes(Role.ROBOT)}
+
+
+def measure_load_imbalance(history: History) -> Measurement:
+    """After the constant phase, the greatest load over the mean that a move could reduce."""
+    end_time = history.plan.recovery_start_time
+    robot_loads = estimate_robot_loads(history, end_time)
     gateways = {event.robot: event.peer for event in history.events
                 if event.kind == "connected" and event.node == event.robot
-                and event.time < history.plan.traffic_end_time}
-    mean_count = len(gateways) / len(list_nodes(Role.GATEWAY))
-    # No distribution has a smaller maximum than the mean, rounded up.
-    limit = max(MAX_LOAD_FACTOR * mean_count, math.ceil(mean_count))
-    max_count = max(Counter(gateways.values()).values())
-    return Measurement(max_count, limit, len(gateways))
+                and event.time < end_time}
+    loads = {gateway.name: 0.0 for gateway in list_nodes(Role.GATEWAY)}
+    for robot, gateway in gateways.items():
+        loads[gateway] += robot_loads[robot]
+    # Every drivable robot is driven in this phase, and so is not moved.
+    max_load = max((
+        loads[gateway] for robot, gateway in gateways.items() if not NODES[robot].is_drivable
+        and loads[gateway] - min(loads.values()) > MIN_LOAD_DIFFERENCE_FACTOR * robot_loads[robot]),
+        default=0)
+    return Measurement(max_load / statistics.mean(loads.values()), MAX_LOAD_FACTOR, len(gateways))

@@ -24,10 +24,12 @@ REVOKED_GATEWAY = "gateway-4"  # In every run. Other revocations are random.
 REVOCATION_DURATION_S = 4.0
 
 # The phases of a run, in seconds: path deaths only, a rolling restart of the gateways, a crash of
-# each gateway in turn, all faults, only PREEMPTION_FAULTS, no traffic.
+# each gateway in turn, all faults, constant load (only with the timing checks), only
+# PREEMPTION_FAULTS, no traffic.
 PATH_PHASE_S = 20.0
 RESTART_INTERVAL_S = 4.0
 CRASH_INTERVAL_S = 2.0
+CONSTANT_PHASE_S = 31.0
 RECOVERY_PHASE_S = 31.0
 IDLE_PHASE_S = 6.0
 PATH_DEATH_OFFSETS_S = (5.0, 10.0, 15.0)
@@ -96,8 +98,8 @@ class Fault(NamedTuple):
     end_time: float
 
 
-# Times count from the end of the fault phase. The supervisor comes and leaves while the operators
-# are partitioned. It then preempts one that is connected, and the robot restarts twice under it.
+# Times count from the recovery phase. The supervisor comes and leaves while the operators are
+# partitioned. It then preempts one that is connected, and the robot restarts twice under it.
 PREEMPTION_FAULTS = {
     "operator-0": [Fault(FaultKind.PARTITION, 12, 16)],
     "operator-1": [Fault(FaultKind.PARTITION, 12, 16)],
@@ -228,7 +230,8 @@ GATEWAY_NAMES = {format_address(node.get_listen_address()): node.name
 class Plan:
     """Times are on the wall clock, because each endpoint has its own monotonic clock offset."""
 
-    def __init__(self, seed: int, start_time: float, fault_phase_s: float) -> None:
+    def __init__(self, seed: int, start_time: float, fault_phase_s: float,
+                 constant_phase_s: float = 0) -> None:
         self.seed = seed
         self.start_time = start_time
         gateway_count = len(list_nodes(Role.GATEWAY))
@@ -236,14 +239,18 @@ class Plan:
         self.crash_start_time = self.restart_start_time + gateway_count * RESTART_INTERVAL_S
         self.fault_start_time = self.crash_start_time + gateway_count * CRASH_INTERVAL_S
         self.fault_end_time = self.fault_start_time + fault_phase_s
-        self.traffic_end_time = self.fault_end_time + RECOVERY_PHASE_S
+        self.recovery_start_time = self.fault_end_time + constant_phase_s
+        self.traffic_end_time = self.recovery_start_time + RECOVERY_PHASE_S
         self.idle_end_time = self.traffic_end_time + IDLE_PHASE_S
         self.zone_faults = list(self._draw_zone_faults())
         self.faults = {name: sorted(self._draw_faults(node), key=lambda fault: fault.start_time)
                        for name, node in NODES.items()}
+        if constant_phase_s:
+            self.faults[SUPERVISOR].append(
+                Fault(FaultKind.TERMINATE, self.fault_end_time, self.recovery_start_time))
         for name, faults in PREEMPTION_FAULTS.items():
             self.faults[name] += [
-                Fault(kind, self.fault_end_time + start_s, self.fault_end_time + end_s)
+                Fault(kind, self.recovery_start_time + start_s, self.recovery_start_time + end_s)
                 for kind, start_s, end_s in faults]
 
     def make_generator(self, *labels: object) -> random.Random:
@@ -258,6 +265,9 @@ class Plan:
 
     def is_fault_phase(self, time: float) -> bool:
         return self.fault_start_time <= time < self.fault_end_time
+
+    def is_constant_phase(self, time: float) -> bool:
+        return self.fault_end_time <= time < self.recovery_start_time
 
     def has_fault(self, node: Node, kind: FaultKind, time: float) -> bool:
         return any(fault.kind == kind and fault.start_time <= time < fault.end_time
