@@ -11,9 +11,11 @@ from sample_history import build_history
 from tools import promise_check
 from tools.promise_check.catalog import SAFETY_CHECKS, TIMING_CHECKS
 from tools.promise_check.delivery_checks import check_gaps_are_complete
+from tools.promise_check.move_checks import measure_load_imbalance
 from tools.promise_check.packet_matching import CONTROL_CHANNEL
 from tools.promise_check.plan import ApplicationKind
 from tools.promise_check.report import ExitStatus, check_history
+from tools.promise_check.timing_checks import measure_stall_detection_delay_s
 
 
 @pytest.fixture(scope="module")
@@ -71,3 +73,27 @@ def test_unexercised_check_invalidates_only_a_run_with_timing_checks(history):
                 if packet.channel != CONTROL_CHANNEL or not 102 < packet.time < 108])
     assert check_history(without_preemption, is_safety_only=True) == ExitStatus.PASSED
     assert check_history(without_preemption, is_safety_only=False) == ExitStatus.INVALID_RUN
+
+
+@pytest.mark.parametrize("size, duration_s, is_within_limit", [
+    (600, 0.09, True), (600, 0.15, False), (9000, 0.19, True), (9000, 0.21, False)])
+def test_only_a_burst_doubles_the_stall_timeout(history, size, duration_s, is_within_limit):
+    first, second, *_ = (delivery for delivery in history.deliveries if delivery.node == "robot-5")
+    stalled = replace(
+        history, offers=[offer._replace(size=size) for offer in history.offers],
+        deliveries=[first._replace(time=50.1), second._replace(time=50.1 + duration_s)])
+    assert measure_stall_detection_delay_s(stalled).is_within_limit() == is_within_limit
+
+
+@pytest.mark.parametrize("gateway_indices, large_robot_count, is_within_limit", [
+    ("0001112223", 0, False), ("0011223344", 0, True),
+    ("0112233444", 1, True), ("0011223344", 1, False), ("0012233444", 2, False)])
+def test_balance_needs_every_move_that_reduces_a_high_load(
+        history, gateway_indices, large_robot_count, is_within_limit):
+    placed = replace(history, deliveries=[], events=[
+        history.events[0]._replace(node=f"robot-{index}", robot=f"robot-{index}",
+                                   peer=f"gateway-{gateway_index}")
+        for index, gateway_index in enumerate(gateway_indices)], packets=[
+        history.packets[0]._replace(node=f"robot-{index}", time=history.plan.fault_end_time - 1)
+        for index in range(large_robot_count)] * 5000)
+    assert measure_load_imbalance(placed).is_within_limit() == is_within_limit

@@ -8,6 +8,7 @@ from .delivery_checks import find_idle_flows, list_missing_gaps
 from .history import History
 from .plan import CHANNELS, MESSAGE_CHANNEL, NODES, PATH_DEATH_OFFSETS_S, PATH_PHASE_S, Node, Role
 from .receipt_checks import list_unlogged_reads
+from .records import Delivery
 
 # Allows for the relays' greatest delay, and for scheduling.
 TIMEOUT_MARGIN_S = 1.0
@@ -16,6 +17,9 @@ RECOVERY_WINDOW_S = 6.0
 MAX_STALL_DETECTION_DELAY_S = 0.1
 # A daemon that starts during a stall has seen no read, and waits 300 ms (docs/guide/channels.md).
 STALL_STARTUP_MARGIN_S = 0.2
+MAX_BURST_DURATION_S = 0.02
+MIN_BURST_MEMORY = 18_000  # Bytes of a socket's buffer.
+MAX_DATAGRAM_OVERHEAD = 1280  # The kernel charges at most this and twice a datagram's size.
 MIN_BATCH_RATE_FOR_FAST_FEEDBACK = 30
 
 
@@ -73,6 +77,16 @@ def measure_unlogged_read_ratio(history: History) -> Measurement:
     return Measurement(count / max(len(history.deliveries), 1), 0.0001, len(history.deliveries))
 
 
+def get_backlog_duration_s(history: History, backlog: list[Delivery]) -> float:
+    """A burst at its start doubles the daemon's timeout, so it then counts half."""
+    times = [delivery.time for delivery in backlog if delivery.channel != MESSAGE_CHANNEL]
+    burst_memory = sum(
+        2 * history.offers_by_payload[delivery.payload_id].size + MAX_DATAGRAM_OVERHEAD
+        for delivery in backlog if delivery.time <= backlog[0].time + MAX_BURST_DURATION_S)
+    duration_s = max(times, default=0) - min(times, default=0)
+    return duration_s / 2 if burst_memory >= MIN_BURST_MEMORY else duration_s
+
+
 def measure_stall_detection_delay_s(history: History) -> Measurement:
     """From the first to the last datagram that one daemon sent to a paused UDP application."""
     delays = []
@@ -82,15 +96,15 @@ def measure_stall_detection_delay_s(history: History) -> Measurement:
             end_time = max(planned.end_time for planned in history.plan.faults[fault.node]
                            if planned.end_time <= fault.end_time)
             first_launch_id = history.find_exit(fault.node, fault.start_time).launch_id
-            times_by_launch = defaultdict(list)
+            backlogs = defaultdict(list)
             for delivery in history.deliveries:
-                if (delivery.node == fault.node and delivery.channel != MESSAGE_CHANNEL
-                        and fault.start_time < delivery.time < end_time):
+                if delivery.node == fault.node and fault.start_time < delivery.time < end_time:
                     launch_id = history.find_exit(fault.node, delivery.time).launch_id
-                    times_by_launch[launch_id].append(delivery.time)
+                    backlogs[launch_id].append(delivery)
             delays.append(max((
-                max(times) - min(times) - (launch_id != first_launch_id) * STALL_STARTUP_MARGIN_S
-                for launch_id, times in times_by_launch.items()), default=0))
+                get_backlog_duration_s(history, backlog)
+                - (launch_id != first_launch_id) * STALL_STARTUP_MARGIN_S
+                for launch_id, backlog in backlogs.items()), default=0))
     return Measurement(max(delays, default=0), MAX_STALL_DETECTION_DELAY_S, len(delays))
 
 
