@@ -9,7 +9,7 @@ import pytest
 
 from sample_history import build_history
 from tools import promise_check
-from tools.promise_check.catalog import SAFETY_CHECKS, TIMING_CHECKS
+from tools.promise_check.catalog import PROVISIONAL_CHECKS, SAFETY_CHECKS, TIMING_CHECKS
 from tools.promise_check.delivery_checks import check_gaps_are_complete
 from tools.promise_check.move_checks import measure_load_imbalance
 from tools.promise_check.packet_matching import CONTROL_CHANNEL
@@ -23,10 +23,10 @@ def history():
     return build_history()
 
 
-@pytest.mark.parametrize("check", SAFETY_CHECKS)
+@pytest.mark.parametrize("check", SAFETY_CHECKS | PROVISIONAL_CHECKS)
 def test_safety_check_detects_only_its_mutation(history, check):
     assert list(check(history)) == []
-    assert list(check(SAFETY_CHECKS[check](history))) != []
+    assert list(check((SAFETY_CHECKS | PROVISIONAL_CHECKS)[check](history))) != []
 
 
 @pytest.mark.parametrize("measure", TIMING_CHECKS)
@@ -53,7 +53,7 @@ def test_catalog_has_every_check():
               for name, function in inspect.getmembers(module, inspect.isfunction)
               if name.startswith(("check_", "measure_"))
               and list(inspect.signature(function).parameters) == ["history"]}
-    assert checks == {*SAFETY_CHECKS, *TIMING_CHECKS}
+    assert checks == {*SAFETY_CHECKS, *PROVISIONAL_CHECKS, *TIMING_CHECKS}
 
 
 @pytest.mark.parametrize("is_safety_only", [False, True])

@@ -37,7 +37,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--fault-duration-s", type=float, default=60)
     parser.add_argument("--safety-only", action="store_true",
-                        help="omit the timing checks and the mutations, which need an idle machine")
+                        help="omit the timing checks and the mutations, which need an idle "
+                             "machine, and the provisional checks")
     parser.add_argument("--build-directory", type=Path, default=REPOSITORY_ROOT / "build",
                         help="contains mpdgram and libmpdgram.so")
     parser.add_argument("--role-builds", type=parse_role_builds, action="append", default=[],

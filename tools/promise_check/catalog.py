@@ -80,6 +80,12 @@ def move_robots_to_one_gateway(history: History) -> History:
     return replace(history, events=[event._replace(peer="gateway-0") for event in history.events])
 
 
+def postpone_reads_at_first_gateway(history: History) -> History:
+    return replace(history, deliveries=[
+        delivery._replace(earliest_time=history.shutdown_time) if delivery.node == "gateway-0"
+        else delivery for delivery in history.deliveries])
+
+
 def ignore_supervisor_after_restart(history: History) -> History:
     """Give a waiting operator the commands that follow the leased robot's last SIGKILL."""
     kill_time = max(record.time for record in history.exits
@@ -222,6 +228,15 @@ SAFETY_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
     receipt_checks.check_exec_reads_nothing_late:
         change_field("deliveries", "read_time", lambda delivery: delivery.read_time + 0.15),
     receipt_checks.check_log_is_complete: swap_log_kinds,
+}
+
+# --safety-only omits these, because too few runs have shown that they raise no false alarm. Move
+# one to SAFETY_CHECKS after a few hundred (journal/promise-check-timing.md).
+PROVISIONAL_CHECKS: dict[Callable[[History], Iterator[str]], Mutation] = {
+    delivery_checks.check_planned_move_keeps_order: postpone_reads_at_first_gateway,
+    delivery_checks.check_client_gaps_are_complete: remove_records("gaps", lambda _: True),
+    relay_checks.check_acknowledged_command_was_logged:
+        lambda history: replace(history, command_entries=set()),
 }
 
 TIMING_CHECKS: dict[Callable[[History], timing_checks.Measurement], Mutation] = {

@@ -12,6 +12,7 @@ from .workload import MAX_UDP_PAYLOAD_SIZE
 
 # The resolution of lifetimes on the wire, and the wall clock's slew over one lifetime.
 CLOCK_TOLERANCE_S = 0.0002
+MAX_LIFETIME_S = max(channel.lifetime_s for channel in CHANNELS.values())
 
 
 def find_repetitions(keys: Iterable[Hashable]) -> Iterator[str]:
@@ -96,6 +97,31 @@ def check_channel_order(history: History) -> Iterator[str]:
         payload_ids[flow] = delivery.payload_id
 
 
+def check_planned_move_keeps_order(history: History) -> Iterator[str]:
+    """One application behind both gateways would read each channel in the order of its offers."""
+    planned_moves = {(event.robot, event.epoch) for event in history.events
+                     if event.is_planned_move and event.node == event.robot}
+    latest_deliveries: dict[tuple[str, int], Delivery] = {}
+    for delivery in sorted((item for item in history.deliveries
+                            if NODES[item.node].role == Role.GATEWAY),
+                           key=lambda item: item.payload_id):
+        previous = latest_deliveries.get((delivery.robot, delivery.channel), delivery)
+        latest_deliveries[delivery.robot, delivery.channel] = delivery
+        if (previous.node != delivery.node and (previous.robot, previous.epoch) in planned_moves
+                and max(delivery.time, delivery.read_time) < get_min_read_time(history, previous)):
+            yield f"{delivery} has passed {previous}"
+
+
+def get_min_read_time(history: History, delivery: Delivery) -> float:
+    """A move waits for no read from a plain socket, and for none after the deadline."""
+    kind = history.plan.get_application_kind(delivery.node)
+    if kind == ApplicationKind.ENDPOINT:
+        return delivery.earliest_time
+    is_awaited = (kind != ApplicationKind.PLAIN_SOCKET
+                  and delivery.read_time < delivery.time + delivery.remaining_lifetime_s)
+    return delivery.read_time if is_awaited else delivery.time
+
+
 def check_batches_are_contiguous(history: History) -> Iterator[str]:
     """No datagram of the same robot and priority comes between two of one batch."""
     received = set()
@@ -156,6 +182,21 @@ def check_gaps_are_complete(history: History) -> Iterator[str]:
                       or history.gaps_by_position.get((stream, sequence)))
             if not can_have_missed_expiry(history, record):
                 yield f"{stream}: {sequence - 1} is neither delivered nor in a gap"
+
+
+def check_client_gaps_are_complete(history: History) -> Iterator[str]:
+    """A client reads all channels, so it has a gap for each number between two deliveries."""
+    positions = history.read_positions | history.gaps_by_position.keys()
+    latest_deliveries: dict[tuple[str, str, int], Delivery] = {}
+    for delivery in history.deliveries:
+        if NODES[delivery.node].has_client and not has_takeovers(delivery.robot):
+            previous = latest_deliveries.get(delivery[:3], delivery)
+            latest_deliveries[delivery[:3]] = delivery
+            missing = [sequence for sequence in range(previous.sequence, delivery.sequence)
+                       if (get_incoming_stream(delivery), sequence) not in positions]
+            if missing and not history.has_client_kill(
+                    delivery.node, previous.time, delivery.time + MAX_LIFETIME_S):
+                yield f"{missing} before {delivery} are neither delivered nor in a gap"
 
 
 def list_missing_gaps(history: History, end_time: float) -> Iterator[Position]:

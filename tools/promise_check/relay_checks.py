@@ -160,6 +160,15 @@ def check_command_log_is_accurate(history: History) -> Iterator[str]:
                 for robot, count in read_counts.items() if count < 0)
 
 
+def check_acknowledged_command_was_logged(history: History) -> Iterator[str]:
+    """The robot's log has each command that an operator was told it has, also after a SIGKILL."""
+    for outcome in history.outcomes:
+        if (is_operator(outcome.node) and outcome.outcome in ("delivered", "forwarded")
+                and (outcome.robot, outcome.outcome, outcome.sequence)
+                not in history.command_entries):
+            yield f"{outcome} is not in the robot's log"
+
+
 def check_reconciled_commands(history: History) -> Iterator[str]:
     """The one row of an unknown command agrees with what the robot's application has read."""
     yield from (f"{command} has the rows {resolution}"

@@ -3,7 +3,7 @@
 import enum
 from collections import Counter
 
-from .catalog import SAFETY_CHECKS, TIMING_CHECKS
+from .catalog import PROVISIONAL_CHECKS, SAFETY_CHECKS, TIMING_CHECKS
 from .history import History
 
 MAX_EXAMPLE_COUNT = 3
@@ -44,7 +44,7 @@ def report_check(name: str, detail: str, status: ExitStatus, detects_mutation: b
 def check_history(history: History, is_safety_only: bool) -> ExitStatus:
     print_counts(history)
     statuses = set()
-    for check, mutate in SAFETY_CHECKS.items():
+    for check, mutate in (SAFETY_CHECKS | ({} if is_safety_only else PROVISIONAL_CHECKS)).items():
         violations = list(check(history))
         status = ExitStatus.SAFETY_VIOLATED if violations else ExitStatus.PASSED
         statuses.add(report_check(check.__name__, f"{len(violations)} violations", status,
