@@ -35,6 +35,32 @@ We built that again ([the patch](patches/validated-sizes-only.patch)). The cost 
 But two tests still fail: 2 of 25 seeds deliver 96% of a driven robot's video on an overloaded backhaul instead of 98%, and a move refuses 111 datagrams instead of at most 110.
 With the first probe after its usual 0 to 200 ms, four fail, among them both tests of aggregation at the start. So the exception stays. It covers payloads of 1,165 to 1,200 bytes, and RFC 8899 (section 4.1) allows data as probes.
 
+## Gateways and operators have no exception
+
+A third attempt made the first probe follow the first datagram that needs it, and then removed the exception for one role after another.
+**Gateways and operators now send only validated sizes. A robot keeps the exception.** Percent missed in the first 4 s, with an MTU of 1,280 and payloads of 1,200 bytes, 40 seeds:
+
+| Sender | Before | After |
+| --- | --- | --- |
+| Gateway | 3.8 | 0 |
+| Robot | 3.2 | 3.2 |
+
+| The exception is also removed for | Simulator tests that fail |
+| --- | --- |
+| A robot's joins | 3 |
+| All paths, with the first probe on demand | 3. One is a real cost: 4.1 refusals instead of 2.7 on a link that is too slow alone |
+| All paths, with the first probes of both ends at once | 5, or 8 with another sequence of random numbers. That cost is gone (2.7) |
+
+**The failures of the last row seem to be chance, not a regression.** The two sets share only three tests, and include expected failures that pass. On 400 random scenarios the missed share changes by +0.01 ± 0.04 points.
+The test that failed most often requires 98% of a driven robot's video in each of 25 seeds. Of 400 new seeds, 20 miss that with the exception and 10 without it, so today's sender passes about one set of 25 in four.
+But any change of a robot's first packets changes every later random number in those tests. We neither changed their seeds nor searched for a variant that happens to pass them.
+
+Two other designs were rejected:
+
+- **Padding the handshake** would validate the size before the first datagram. A DCCP header holds at most 1,020 bytes, so the Noise payload would need padding that older releases reject.
+  On the very paths that need it, the first Request would be lost, which lengthens each failover.
+- **Ending the exception at the first lost datagram** gave 2.4% instead of 3.2%, and a higher p99 latency.
+
 ## What failed
 
 - **Resetting the size when the peer challenges this end's address.** A robot changes its source port when it suspects throttling, so behind a policer it split

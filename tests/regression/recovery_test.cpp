@@ -1,5 +1,6 @@
 // No estimate refuses traffic or excludes a path for long after its fault, in virtual time.
 
+#include "known_issues/expected_failure.h"
 #include "regression/simulation_report.h"
 
 namespace mpdgram::simulator {
@@ -140,6 +141,31 @@ TEST(RecoveryTest, LimitEndsWithMtuSearch) {
     warmup_s = 5.5
     path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10}]
     event = [{at_s = 3, path = "a", mtu_bytes = 1280}])"});
+}
+
+/// Returns the share on time of 1,200-byte datagrams in `direction`, from the start of a connection
+/// whose path drops them without an ICMP message.
+double measure_start_on_low_mtu(std::string_view direction) {
+  return compute_mean_on_time_ratio({R"(
+    duration_s = 4
+    warmup_s = 0
+    path = [{name = "a", delay_ms = 20, jitter_ms = 3, rate_mbps = 10, mtu_bytes = 1280}]
+    [[traffic]]
+    rate_pps = 200
+    size_bytes = 1200)",
+                                     fmt::format("direction = '{}'", direction)},
+                                    20);
+}
+
+TEST(RecoveryTest, GatewaySendsOnlyValidatedSizesOnNewPath) {
+  EXPECT_EQ(measure_start_on_low_mtu("down"), 1);
+}
+
+TEST(RecoveryTest, RobotSendsOnlyValidatedSizesOnNewPath) {
+  const double ratio = measure_start_on_low_mtu("up");
+  ASSERT_GE(ratio, 0.9);
+  expect_known_issue("A robot's first large datagrams are lost on a path with a low MTU",
+                     ratio == 1, fmt::format("{} were on time", ratio));
 }
 
 TEST(RecoveryTest, HeavyLossOnModemIsNotTakenForShortBuffer) {

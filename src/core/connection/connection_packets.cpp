@@ -205,6 +205,13 @@ std::optional<RefusalReason> Connection::send_batch(TimePoint now, SendId first_
     return RefusalReason::not_connected;
   }
   for (const Payload& payload : batch) {
+    const std::size_t size = payload.size() + wire::kDataPacketOverhead;
+    if (size > subflow::MtuProber::kUnvalidatedLimit && payload.size() > max_offered_size_) {
+      // A new path splits such datagrams until its first probe has passed.
+      for (MultipathSubflow* path : state_.paths.list_paths()) {
+        has_control_output_ |= path->mtu.record_demand(now, size);
+      }
+    }
     max_offered_size_ = std::max(max_offered_size_, payload.size());
   }
   const auto refusal = state_.transfer.send_batch(now, first_send_id, batch, options);

@@ -27,9 +27,13 @@ MultipathSubflow& ConnectionState::create_path(TimePoint now, std::uint64_t subf
                                                subflow::StateMachine machine, const Route& route) {
   const subflow::SubflowIdentity identity{config.transfer.connection_id, subflow_number,
                                           is_robot()};
-  return paths.add_path(
+  MultipathSubflow& path = paths.add_path(
       now, std::make_unique<MultipathSubflow>(identity, secret, std::move(machine), route,
                                               now + random.draw_duration(kMtuProbeJitter)));
+  if (!is_robot() || config.transfer.is_operator) {
+    path.mtu.clear_tentative_size();
+  }
+  return path;
 }
 
 std::optional<std::uint8_t> ConnectionState::find_free_address_id() const {

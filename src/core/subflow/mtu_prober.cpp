@@ -83,10 +83,13 @@ void MtuProber::handle_reported_limit(TimePoint now, std::size_t size) {
   }
 }
 
-void MtuProber::record_demand(TimePoint now, std::size_t size) {
-  if (phase_ == Phase::raise && !trial_ && size > limit_ && size <= max_size_) {
-    next_time_ = std::min(next_time_, std::max(now, finish_time_ + kDemandedRaiseInterval));
+bool MtuProber::record_demand(TimePoint now, std::size_t size) {
+  if (trial_ || size <= std::max(get_data_size(), get_tentative_size()) || size > max_size_) {
+    return false;
   }
+  const TimePoint time =
+      phase_ == Phase::raise ? std::max(now, finish_time_ + kDemandedRaiseInterval) : now;
+  return time < std::exchange(next_time_, std::min(next_time_, time));
 }
 
 std::optional<std::size_t> MtuProber::poll_probe(TimePoint now, Duration rtt, PacketNumber number) {

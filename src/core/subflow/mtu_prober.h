@@ -34,8 +34,7 @@ class MtuProber {
   /// What an MTU of 1,280 leaves with IPv6. Larger packets need a probe first (RFC 8899's
   /// BASE_PLPMTU).
   static constexpr std::size_t kUnvalidatedLimit = 1232;
-  /// On a new path, a datagram of 1,200 bytes is a probe itself. Splitting all of them for as long
-  /// as congestion drops the probes would worsen it (journal/path-mtu.md).
+  /// On a robot's new path, a datagram of 1,200 bytes is a probe itself (journal/path-mtu.md).
   static constexpr std::size_t kTentativeLimit = 1200 + wire::kDataPacketOverhead;
 
   /// The limit starts optimistically at `max_size`. The first round is due at `start_time`.
@@ -48,6 +47,8 @@ class MtuProber {
   void handle_route_change(TimePoint now);
   /// Notes that a Data packet above the minimum MTU of IPv6 has passed.
   void confirm_tentative_size() { is_tentative_size_confirmed_ = true; }
+  /// Makes every Data packet above kUnvalidatedLimit wait for a probe.
+  void clear_tentative_size() { tentative_size_ = 0; }
   /// Sets what the interface's MTU allows. Returns true if that is a change.
   bool set_max_size(TimePoint now, std::size_t max_size);
   /// Lowers the limit at once, because this host refuses packets above `size`.
@@ -55,8 +56,9 @@ class MtuProber {
   /// Handles an ICMP report of the limit. It only shortens the search: `size` becomes the limit if
   /// the current limit fails and `size` passes (RFC 8899 section 4.6.2).
   void handle_reported_limit(TimePoint now, std::size_t size);
-  /// Records that the application has offered a datagram whose packet has `size` bytes.
-  void record_demand(TimePoint now, std::size_t size);
+  /// Records that the application has offered a datagram whose packet has `size` bytes. Returns
+  /// true if that has advanced the next probe.
+  bool record_demand(TimePoint now, std::size_t size);
 
   /// Returns the size of the probe to send now as packet `number`. `rtt` is the path's.
   [[nodiscard]] std::optional<std::size_t> poll_probe(TimePoint now, Duration rtt,
