@@ -124,20 +124,20 @@ def test_robot_that_invents_path_names_has_bounded_series(fleet):
 def test_byte_counters_match_the_kernel_after_modem_flap_and_restart(deployment, fleet, network):
     robot_address, gateway_address = "127.0.0.1:9470", "127.0.0.1:9464"
     network.attach_modems()
-    network.robot.run_script(
-        "nft 'add table ip usage; add chain ip usage sent { type filter hook output priority 0; }; "
-        "add rule ip usage sent oifname wwan0 udp dport 7000 counter'"
-    )
+    modem = network.modems[0]
+    modem.run_script("nft add rule inet modem faults iifname lan udp dport 7000 counter")
     deployment.start_daemons(ALL_MODEMS, gateway_arguments=["--metrics", gateway_address],
                              robot_arguments=["--metrics", robot_address])
 
     def send_on_first_modem():
+        # The kernel counts one header for a batch of packets that it has not split.
+        network.robot.run_script("ip link set wwan0 gso_max_segs 1")
         deployment.wait_for_working_paths("lte/wwan0")
         for _ in range(3):
             deployment.wait_for_lossless_stream()
 
     def has_kernel_count(host, address, name, earlier_count=0):
-        rules = network.robot.run_script("nft list table ip usage")
+        rules = modem.run_script("nft list chain inet modem faults")
         kernel_count = int(re.search(r"bytes (\d+)", rules)[1])
         with host.enter_network():
             count = earlier_count + read_metric(address, name, path="lte/wwan0")
@@ -146,9 +146,9 @@ def test_byte_counters_match_the_kernel_after_modem_flap_and_restart(deployment,
 
     network.modems[1].detach_device()
     send_on_first_modem()
-    network.modems[0].detach_device()
+    modem.detach_device()
     wait_until(lambda: "lte/wwan0" not in get_paths(deployment.robot), "the subflow is removed")
-    network.modems[0].attach_device()
+    modem.attach_device()
     send_on_first_modem()
     gateway_metric = (network.gateway, gateway_address, "robot_uplink_bytes_total")
     earlier_count = wait_until(lambda: has_kernel_count(*gateway_metric), "the gateway's count")

@@ -142,6 +142,7 @@ def test_udp_channel_drops_what_was_sent_before_the_grant(fleet: Fleet, site: Si
     site.acquire_lease(console, "r1")
     drive_robot("r1")
     site.wait_for_uplink(console, "r2", "observed")
+    site.wait_for_uplink(console, "r2", "follows the last copy of the observed datagram")
     with site.daemons["r2"].pause():
         peer = console.client.acquire_lease("r2")
         joystick.send_datagram(b"r1", address)
