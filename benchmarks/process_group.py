@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -101,6 +102,23 @@ class ProcessGroup(contextlib.ExitStack):
         """Runs `mpdgram ARGUMENTS` to its end."""
         command = [str(argument) for argument in (self.binary, *arguments)]
         return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+
+    def allocate_port(self, socket_type: int = socket.SOCK_DGRAM, port_count: int = 1) -> int:
+        """Returns an even port of 127.0.0.1 below the receipt ports and ephemeral ports.
+
+        `port_count` ports from it are free, and reserved among all concurrent groups until `close`.
+        """
+        while True:
+            first_port = random.SystemRandom().randrange(10000, 28000, 2)
+            with contextlib.ExitStack() as locks, contextlib.suppress(OSError):
+                for port in range(first_port, first_port + port_count):
+                    lock = locks.enter_context(socket.socket(socket.AF_UNIX))
+                    lock.bind(f"\0mpdgram-test-{port}")
+                    # The probe follows the lock, so that it never occupies another group's port.
+                    with socket.socket(type=socket_type) as probe:
+                        probe.bind(("127.0.0.1", port))
+                self.enter_context(locks.pop_all())
+                return first_port
 
     def generate_key(self, file_name: str) -> str:
         """Writes a private key into `directory`, and returns its public key."""

@@ -88,7 +88,7 @@ class Demo:
 
     def start_gateway(self, name: str, key_files: list[str]) -> str:
         """Returns the argument by which robots and the console find it."""
-        address = f"127.0.0.1:{find_free_port(socket.SOCK_DGRAM)}"
+        address = f"127.0.0.1:{self.group.allocate_port()}"
         public_key = self.group.generate_key(f"{name}.key")
         self.gateways[address] = self.start_mpdgram(
             name, "gateway", f"--key={name}.key", f"--state-dir={name}", f"--listen={address}",
@@ -141,12 +141,6 @@ class Demo:
                 repair_process()
 
 
-def find_free_port(socket_type: int) -> int:
-    with socket.socket(type=socket_type) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(prog="demo.sh --console", description=__doc__)
     parser.add_argument("binary", type=Path, help=argparse.SUPPRESS)
@@ -157,7 +151,7 @@ def main() -> None:
     with (contextlib.suppress(KeyboardInterrupt),
           tempfile.TemporaryDirectory(prefix="mpdgram-demo-") as directory,
           ProcessGroup(arguments.binary.resolve(), Path(directory)) as group):
-        demo = Demo(group, arguments.port or find_free_port(socket.SOCK_STREAM))
+        demo = Demo(group, arguments.port or group.allocate_port(socket.SOCK_STREAM))
         print(f"Open {demo.address} in Chrome, Edge or Chromium, and click Take over.\n"
               f"Drive with W, A, S and D, the arrow keys or a gamepad. {DRIVER_HINT}.\n"
               f"The keys and logs are in {directory}. Ctrl-C ends the demo.", flush=True)

@@ -8,7 +8,7 @@ namespace mpdgram::process {
 /// A free UDP port of 127.0.0.1 for a socket that is opened later, or more than once.
 ///
 /// The port is below the kernel's ephemeral range, so no socket gets it by chance. No other
-/// reservation in the network namespace gets it either, also none of tests/e2e/daemons.py.
+/// reservation in the network namespace gets it either, also none of process_group.py.
 class PortReservation {
  public:
   /// Throws std::runtime_error if no port is free.

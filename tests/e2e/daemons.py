@@ -1,8 +1,6 @@
 """Runs mpdgram daemons and UDP applications on loopback. conftest.py has the fixtures."""
 
-import contextlib
 import json
-import random
 import socket
 import struct
 from collections import namedtuple
@@ -171,23 +169,6 @@ class Fleet(ProcessGroup):
 
     def allocate_address(self, socket_type=socket.SOCK_DGRAM, port_count=1):
         return f"127.0.0.1:{self.allocate_port(socket_type, port_count)}"
-
-    def allocate_port(self, socket_type=socket.SOCK_DGRAM, port_count=1):
-        """Returns an even port of 127.0.0.1 below the receipt ports and ephemeral ports.
-
-        `port_count` ports from it are free, and reserved among all concurrent tests until `close`.
-        """
-        while True:
-            first_port = random.SystemRandom().randrange(10000, 28000, 2)
-            with contextlib.ExitStack() as locks, contextlib.suppress(OSError):
-                for port in range(first_port, first_port + port_count):
-                    lock = locks.enter_context(socket.socket(socket.AF_UNIX))
-                    lock.bind(f"\0mpdgram-test-{port}")
-                    # The probe follows the lock, so that it never occupies another test's port.
-                    with socket.socket(type=socket_type) as probe:
-                        probe.bind(("127.0.0.1", port))
-                self.enter_context(locks.pop_all())
-                return first_port
 
     def create_key(self, name):
         return Key(name, self.directory / f"{name}.key", self.generate_key(f"{name}.key"))
