@@ -75,6 +75,9 @@ Result<std::unique_ptr<InternalGateway>> open_worker(const GatewayConfig& config
             std::min(io::read_cpu_quota() / static_cast<double>(core_config.worker_count), 1.0),
         .max_packets_per_pass = kMaxPacketsPerPass,
         .thread_link = link};
+    if (link != nullptr) {
+      link->socket_descriptor = socket.get_descriptor();
+    }
     auto driver = std::make_unique<driver::SocketDriver>(std::move(random), std::move(*core_owner),
                                                          std::move(*resources), options);
     const auto open_send_socket = [worker_count = core_config.worker_count,

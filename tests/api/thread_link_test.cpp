@@ -65,6 +65,19 @@ TEST_F(ThreadLinkTest, TickingGatewayWakesForNoPacketAndAgainAfterwards) {
       [&] { return io::wait_until_readable(gateway.endpoint->get_descriptor(), 1ms); }));
 }
 
+TEST_F(ThreadLinkTest, TickingGatewayStatesItsSocketAndItsNextTimeout) {
+  const RobotConfig& config = add_robot();
+  Application& gateway = start_linked_gateway();
+  Application& robot = connect_robot(config);
+  link.tick_mode = endpoint::TickMode::prompt;
+  gateway.process_endpoint();
+  EXPECT_EQ(link.next_timeout, gateway.endpoint->get_next_timeout());
+  EXPECT_TRUE(run_until([&] {
+    std::ignore = robot.get_robot().send(to_payload("datagram"), kLongLifetime);
+    return io::wait_until_readable(link.socket_descriptor, 1ms);
+  }));
+}
+
 TEST_F(ThreadLinkTest, ReportsEachKindOfUrgentTraffic) {
   const RobotConfig& config = add_robot();
   Application& gateway = start_linked_gateway();

@@ -26,7 +26,9 @@ class BusyService final : public Service {
     }
     used_time += cost;
     ++pass_count;
-    link_.has_work = cost > 0s;
+    link_.has_work = cost > 0s && tick_mode == endpoint::TickMode::none;
+    link_.packet_count += tick_mode == endpoint::TickMode::none ? 0 : 1'000'000;
+    link_.has_urgent_traffic = tick_mode == endpoint::TickMode::prompt;
     is_running_.store(false, std::memory_order_relaxed);
   }
   void handle_readable(std::uint64_t /*token*/) override {}
@@ -38,7 +40,9 @@ class BusyService final : public Service {
   void close() override { is_closed_ = true; }
   [[nodiscard]] bool is_closed() const override { return is_closed_; }
 
-  /// While it is above zero, the endpoint has a backlog.
+  /// The pass reports the traffic that causes this mode.
+  endpoint::TickMode tick_mode = endpoint::TickMode::none;
+  /// While it is above zero, the endpoint has a backlog, unless it has a `tick_mode`.
   std::atomic<Duration> pass_cost = Duration::zero();
   Duration used_time{};
   int pass_count = 0;
@@ -72,6 +76,28 @@ class WorkerThreadTest : public testing::Test {
 
   WorkerGroup::Overrun run_round() {
     return group.run_round().value_or(WorkerGroup::Load{}).overrun;
+  }
+
+  /// Returns false if `condition` is not true after any round within 60 s. Its argument is the
+  /// round's overrun.
+  bool run_rounds_until(const std::function<bool(WorkerGroup::Overrun)>& condition) {
+    for (const TimePoint deadline = io::read_host_time() + 60s; io::read_host_time() < deadline;) {
+      if (condition(run_round())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// The first worker then runs at each tick.
+  bool start_ticks(endpoint::TickMode mode) {
+    services[0]->tick_mode = mode;
+    workers[0]->start([] {});  // Its timer causes the rounds before the first tick.
+    group.set_workers(pointers);
+    return run_rounds_until([&](WorkerGroup::Overrun /*overrun*/) {
+      workers[0]->get_link().has_work = true;
+      return workers.back()->get_link().tick_mode == mode;
+    });
   }
 
   /// Returns false if the workers are not on `expected_count` threads within 60 s.
@@ -124,6 +150,46 @@ TEST_F(WorkerThreadTest, SingleWorkerHasNoOverrun) {
   workers[0]->get_link().has_handshake_burst = true;
   group.set_workers(std::span{pointers}.first(1));
   EXPECT_EQ(run_round(), WorkerGroup::Overrun::none);
+}
+
+TEST_F(WorkerThreadTest, BacklogOfAStallIsNoOverrunUntilTheThreadHasCaughtUp) {
+  ASSERT_TRUE(start_ticks(endpoint::TickMode::prompt));
+  services[0]->pass_cost = 3ms;
+  std::this_thread::sleep_for(300ms);
+  EXPECT_EQ(run_round(), WorkerGroup::Overrun::none);
+  EXPECT_TRUE(run_rounds_until(
+      [](WorkerGroup::Overrun overrun) { return overrun == WorkerGroup::Overrun::single; }));
+}
+
+TEST_F(WorkerThreadTest, RelaxedRoundsThatEmptyTheSocketsAreNoOverrun) {
+  ASSERT_TRUE(start_ticks(endpoint::TickMode::relaxed));
+  services[0]->pass_cost = WorkerGroup::kMaxRelaxedBusyTime / 2;
+  int calm_round_count = 0;
+  EXPECT_TRUE(run_rounds_until([&](WorkerGroup::Overrun overrun) {
+    calm_round_count = overrun == WorkerGroup::Overrun::none ? calm_round_count + 1 : 0;
+    return calm_round_count == 5;
+  }));
+}
+
+TEST_F(WorkerThreadTest, TickSkipsOnlyWorkersWithoutPacketsAndTimeouts) {
+  io::Notifier readable_socket = io::Notifier::open().value();
+  readable_socket.notify();
+  workers[1]->get_link().socket_descriptor = readable_socket.get_descriptor();
+  workers[1]->get_link().next_timeout = kNever;
+  workers[2]->get_link().next_timeout = kNever;
+  ASSERT_TRUE(start_ticks(endpoint::TickMode::prompt));
+  const auto take_pass_count = [&](std::size_t index) {
+    return std::exchange(services[index]->pass_count, 0);
+  };
+  for (const int expected_idle_count : {0, 1, 0, 1}) {
+    EXPECT_TRUE(run_rounds_until([&](WorkerGroup::Overrun /*overrun*/) {
+      // The last worker has an expired timeout, so it runs at each complete tick.
+      const bool is_tick = take_pass_count(3) > 0;
+      const int readable_count = take_pass_count(1);
+      EXPECT_TRUE(!is_tick || readable_count > 0);
+      return take_pass_count(2) == expected_idle_count && is_tick;
+    }));
+  }
 }
 
 TEST_F(WorkerThreadTest, EachWorkerIsChargedOnlyItsOwnCpuTimeOnEveryThread) {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/duration_math.h"
-
 namespace mpdgram::daemon {
 
 void WorkerGroup::set_workers(std::span<Worker* const> workers) {
@@ -14,6 +12,7 @@ void WorkerGroup::set_workers(std::span<Worker* const> workers) {
   for (Worker* const worker : workers) {
     members_.push_back({worker});
     descriptors_.push_back({.fd = worker->get_poller().get_descriptor(), .events = POLLIN});
+    sockets_.push_back({.fd = worker->get_link().socket_descriptor, .events = POLLIN});
     worker->get_link().receive_batch = receive_batch_ ? &*receive_batch_ : nullptr;
     worker->get_link().has_work = true;  // Its previous thread's tick may have been due.
   }
@@ -21,6 +20,7 @@ void WorkerGroup::set_workers(std::span<Worker* const> workers) {
   busy_time_ = {};
   round_count_ = 0;
   max_cpu_time_.reset();
+  catch_up_cpu_time_ = {};
 }
 
 std::vector<Worker*> WorkerGroup::release_workers() {
@@ -28,6 +28,7 @@ std::vector<Worker*> WorkerGroup::release_workers() {
   std::vector<Worker*> workers(members_.size());
   std::ranges::transform(std::exchange(members_, {}), workers.begin(), &Member::worker);
   descriptors_.clear();
+  sockets_.clear();
   return workers;
 }
 
@@ -36,7 +37,10 @@ std::optional<WorkerGroup::Load> WorkerGroup::run_round() {
   const TimePoint start_time = io::read_host_time();
   const bool is_tick = start_time >= ticks_.get_next_tick();
   ++round_count_;
-  if (const Overrun overrun = run_workers(is_tick); overrun != Overrun::none) {
+  if (is_tick && members_.size() > 1) {
+    io::wait_until_readable(sockets_, Duration::zero());
+  }
+  if (const Overrun overrun = run_workers(start_time, is_tick); overrun != Overrun::none) {
     return Load{overrun};
   }
   if (is_tick) {
@@ -56,8 +60,11 @@ void WorkerGroup::wait_for_input() {
   });
   const Duration timeout =
       has_work ? Duration::zero() : io::get_timeout(io::read_host_time(), ticks_.get_next_tick());
-  if (timeout > Duration::zero() || !is_relaxed()) {
+  if (!has_work || !is_relaxed()) {
     max_cpu_time_.reset();
+  }
+  if (timeout > Duration::zero()) {
+    catch_up_cpu_time_ = {};
   }
   if (members_.size() == 1) {
     descriptors_.front().revents = members_.front().worker->wait_for_events(timeout) ? POLLIN : 0;
@@ -66,14 +73,14 @@ void WorkerGroup::wait_for_input() {
   }
 }
 
-WorkerGroup::Overrun WorkerGroup::run_workers(bool is_tick) {
+WorkerGroup::Overrun WorkerGroup::run_workers(TimePoint start_time, bool is_tick) {
   const Overrun overrun = round_count_ == 1 ? Overrun::surge : Overrun::single;
   const bool is_shared = members_.size() > 1;
   std::size_t served_count = 0;
   for (std::size_t index = 0; index < members_.size(); ++index) {
     Worker& worker = *members_[index].worker;
     const bool is_readable = descriptors_[index].revents != 0;
-    const bool is_due = is_tick || needs_poll(members_[index]);
+    const bool is_due = needs_pass(start_time, is_tick, index);
     if (!is_due && !is_readable) {
       continue;
     }
@@ -82,6 +89,7 @@ WorkerGroup::Overrun WorkerGroup::run_workers(bool is_tick) {
       return overrun;
     }
     if (is_due) {
+      members_[index].poll_time = start_time;
       worker.poll_endpoint(ticks_.get_mode());
     }
     if (is_readable && (!is_shared || worker.wait_for_events(Duration::zero()))) {
@@ -102,6 +110,14 @@ bool WorkerGroup::needs_poll(const Member& member) const {
   return link.has_work || link.tick_mode != ticks_.get_mode();
 }
 
+bool WorkerGroup::needs_pass(TimePoint now, bool is_tick, std::size_t index) const {
+  const Member& member = members_[index];
+  const TimePoint timeout =
+      std::min(member.worker->get_link().next_timeout, member.poll_time + kMaxIdleInterval);
+  const bool is_idle = members_.size() > 1 && sockets_[index].revents == 0 && now < timeout;
+  return needs_poll(member) || (is_tick && !is_idle);
+}
+
 bool WorkerGroup::continue_round(Member& member) {
   if (members_.size() == 1 && current_member_ != nullptr) {
     return true;
@@ -110,7 +126,7 @@ bool WorkerGroup::continue_round(Member& member) {
   max_cpu_time_ = max_cpu_time_.value_or(
       switch_cpu_time_ +
       (is_relaxed() ? kMaxRelaxedBusyTime : ticks_.get_interval() + kMaxRoundExcess));
-  return switch_cpu_time_ <= *max_cpu_time_;
+  return switch_cpu_time_ <= std::max(*max_cpu_time_, catch_up_cpu_time_);
 }
 
 void WorkerGroup::flush_deferred_writes() {
@@ -173,6 +189,13 @@ void WorkerGroup::switch_member(Member* member) {
   }
   if (member != nullptr) {
     member->worker->get_link().cpu_time_offset -= cpu_time;
+  }
+  // A split would outlast the backlog of a stall by far, and would not shorten the stall itself.
+  const TimePoint now = io::read_host_time();
+  const Duration paused_time =
+      now - std::exchange(switch_time_, now) - (cpu_time - switch_cpu_time_);
+  if (ticks_.is_ticking()) {
+    catch_up_cpu_time_ = std::max(catch_up_cpu_time_, cpu_time + paused_time);
   }
   current_member_ = member;
   switch_cpu_time_ = cpu_time;

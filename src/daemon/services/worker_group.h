@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/duration_math.h"
 #include "core/endpoint/tick_policy.h"
 #include "daemon/services/worker.h"
 
@@ -15,11 +16,13 @@ class WorkerGroup {
  public:
   /// A round may use this much more CPU time than a tick lasts.
   static constexpr Duration kMaxRoundExcess = std::chrono::microseconds{500};
-  /// With a relaxed tick, a thread may use this much CPU time without a wait instead. That is a
-  /// burst, which causes no backlog in the sense of endpoint::LoadMonitor.
+  /// With a relaxed tick, a thread may use this much CPU time to empty its sockets instead. That is
+  /// a burst, which causes no backlog in the sense of endpoint::LoadMonitor.
   static constexpr Duration kMaxRelaxedBusyTime = std::chrono::milliseconds{6};
   /// The tick with urgent traffic, while the load is too low to fill a shorter one.
   static constexpr Duration kMaxPromptInterval = std::chrono::microseconds{800};
+  /// A worker without packets or timeouts still runs this often, for the timeouts of its ports.
+  static constexpr Duration kMaxIdleInterval = std::chrono::milliseconds{4};
   static constexpr Duration kLoadInterval = std::chrono::milliseconds{20};
 
   /// Whether the workers have delayed each other.
@@ -52,13 +55,16 @@ class WorkerGroup {
  private:
   struct Member {
     Worker* worker = nullptr;
-    Duration interval_cpu_time{};  ///< Since `interval_start_`.
+    Duration interval_cpu_time{};        ///< Since `interval_start_`.
+    TimePoint poll_time = kDistantPast;  ///< The start of the latest round that polled it.
   };
 
   [[nodiscard]] bool is_relaxed() const { return ticks_.get_mode() == endpoint::TickMode::relaxed; }
   void wait_for_input();
-  [[nodiscard]] Overrun run_workers(bool is_tick);
+  [[nodiscard]] Overrun run_workers(TimePoint start_time, bool is_tick);
   [[nodiscard]] bool needs_poll(const Member& member) const;
+  /// Returns false if the round at `now` would find nothing to do for the member at `index`.
+  [[nodiscard]] bool needs_pass(TimePoint now, bool is_tick, std::size_t index) const;
   /// Continues the round with `member`. Returns false after an overrun.
   bool continue_round(Member& member);
   void flush_deferred_writes();
@@ -70,11 +76,15 @@ class WorkerGroup {
 
   std::vector<Member> members_;
   std::vector<pollfd> descriptors_;  ///< Of the members' pollers.
+  std::vector<pollfd> sockets_;      ///< Of the members' endpoints, as polled at the latest tick.
   std::vector<DeferredWrite*> writes_;
   std::optional<io::ReceiveBatch> receive_batch_;  ///< Since the group first had several workers.
   endpoint::TickPolicy ticks_{io::read_host_time(), kMaxPromptInterval};
   Member* current_member_ = nullptr;
-  Duration switch_cpu_time_{};            ///< Of the thread, when `current_member_` was set.
+  Duration switch_cpu_time_{};  ///< Of the thread, when `current_member_` was set.
+  TimePoint switch_time_;       ///< When `current_member_` was set.
+  /// Up to this CPU time the thread works off the backlog of a stall, which is no overrun.
+  Duration catch_up_cpu_time_{};
   std::optional<Duration> max_cpu_time_;  ///< The value at which the thread overruns.
   std::size_t round_count_ = 0;           ///< Since set_workers.
   TimePoint interval_start_;

@@ -154,6 +154,7 @@ void SocketDriver::update_descriptor() {
                         (!is_close_processed_ && core_->is_closed());
   if (is_polled_by_thread()) {
     link_.has_work = has_work;
+    link_.next_timeout = std::min(core_->get_next_timeout(), wall_clock_read_time_);
     set_work_notified(false);
     set_timer(kNever);
     return;

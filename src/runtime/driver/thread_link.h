@@ -13,8 +13,8 @@ namespace mpdgram::driver {
 struct ThreadLink {
   // Set by the thread.
   /// Unless this is `none`, neither packets nor timeouts make the endpoint's descriptor readable,
-  /// and the thread calls process at each tick. It also calls process after each change of this
-  /// value.
+  /// and the thread calls process at each tick that has either. It also calls process after each
+  /// change of this value.
   endpoint::TickMode tick_mode = endpoint::TickMode::none;
   /// The endpoint's CPU time less that of the thread, while the endpoint runs.
   Duration cpu_time_offset{};
@@ -27,6 +27,9 @@ struct ThreadLink {
   bool has_urgent_traffic = false;
   bool has_handshake_burst = false;
   bool has_work = false;  ///< Whether process is due before the next tick.
+  /// While the thread ticks: when process is due even if `socket_descriptor` is not readable.
+  TimePoint next_timeout = TimePoint::min();
+  int socket_descriptor = -1;  ///< Of the only socket on which the endpoint receives.
 
   /// Returns the CPU time that the endpoint and its application have used, on all threads.
   [[nodiscard]] Duration read_cpu_time() const {

@@ -1,5 +1,7 @@
 #include "runtime/log/background_file_writer.h"
 
+#include <utility>
+
 #include "runtime/io/background_thread.h"
 #include "runtime/log/diagnostics.h"
 #include "runtime/log/durable_file.h"
@@ -27,9 +29,12 @@ BackgroundFileWriter::BackgroundFileWriter(std::filesystem::path path, WriteFunc
           [this](const std::stop_token& stop_token) { serve_requests(stop_token); })) {}
 
 void BackgroundFileWriter::request_write() {
-  const std::scoped_lock lock{mutex_};
-  is_write_requested_ = true;
-  request_condition_.notify_one();
+  // A wake-up for each request of a burst would make the callers wait for each other's locks.
+  std::unique_lock lock{mutex_};
+  if (!std::exchange(is_write_requested_, true)) {
+    lock.unlock();
+    request_condition_.notify_one();
+  }
 }
 
 bool BackgroundFileWriter::is_saved() const {
