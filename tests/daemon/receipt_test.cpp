@@ -102,6 +102,40 @@ TEST_F(ReceiptTest, ReportAfterLongPauseCausesOneNoticeButNoLoggedGap) {
   EXPECT_THAT(dispositions, ElementsAre(unknown, delivered, unknown, delivered));
 }
 
+TEST_F(ReceiptTest, ReportAfterChangeOfPeerCausesNoticeWithPreviousName) {
+  config.has_header = true;
+  open_channel();
+  SequenceNumber sequence = 0;
+  for (const Duration pause : std::array<Duration, 2>{lifetime + 1ms, 1min}) {
+    const VirtualDatagram datagram = write_and_read("expires");
+    run_for(pause);
+    get_ports().handle_event({.detail = Writable{}}, "next");
+    send_receipt(datagram, ReceiptType::expired);
+    run_for(11ms);
+    EXPECT_THAT(read_texts(),
+                ElementsAre(testing::EndsWith(encode_notice({RecordType::gap, 1, 0, sequence++}))));
+  }
+}
+
+TEST_F(ReceiptTest, QueuedNoticesKeepTheNamesOfTheirPeers) {
+  config = {.forward = kApplicationAddress, .has_header = true};
+  open_channel();
+  fill_application();
+  run_for(20ms);
+  std::vector<std::string> expected_texts;
+  for (const std::string_view name : {"r0", "next"}) {
+    for (const EventDetail& detail : std::array<EventDetail, 2>{Gap{5, 1}, Reachability{true}}) {
+      const Event event{.epoch = 7, .detail = detail};
+      get_ports().handle_event(event, name);
+      expected_texts.push_back(
+          to_text(HeaderEncoder{}.encode_record(make_header_record(event).value(), 0, name)));
+    }
+  }
+  EXPECT_THAT(read_texts(), Each("other"));
+  run_for(20ms);
+  EXPECT_EQ(read_texts(), expected_texts);
+}
+
 TEST_F(ReceiptTest, FirstReceiptOfDatagramDecides) {
   open_channel();
   const std::array datagrams{write_and_read("a"), write_and_read("b"), write_and_read("c")};

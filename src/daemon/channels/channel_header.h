@@ -5,6 +5,7 @@
 
 #include <array>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -34,6 +35,12 @@ struct HeaderRecord {
   Duration age_bound{};
   Duration remaining_lifetime{};
   Payload payload;
+};
+
+/// A record that may be written after the channel's peer has changed.
+struct Notice {
+  HeaderRecord record;
+  std::string peer_name;
 };
 
 /// Returns the record of `delivery`, with the age at `now`.

@@ -13,13 +13,17 @@ constexpr std::size_t kMaxNoticeCount = 256;
 
 }  // namespace
 
-void NoticeQueue::add_notice(const HeaderRecord& record) {
+void NoticeQueue::add_notice(const Notice& notice) {
+  const HeaderRecord& record = notice.record;
   const auto find_entry = [&](const auto& predicate) {
     return std::ranges::find_if(entries_, predicate, &Entry::record);
   };
-  auto entry = find_entry([&](const HeaderRecord& queued) {
-    return !is_state_change(record.type) && queued.type == record.type &&
-           queued.epoch == record.epoch && std::ranges::equal(queued.payload, record.payload);
+  auto entry = std::ranges::find_if(entries_, [&](const Notice& queued) {
+    return !is_state_change(record.type) && queued.record.type == record.type &&
+           queued.record.epoch == record.epoch &&
+           (record.type == RecordType::gap
+                ? queued.peer_name == notice.peer_name
+                : std::ranges::equal(queued.record.payload, record.payload));
   });
   if (entry != entries_.end()) {
     entry->record.count += record.count;
@@ -29,7 +33,7 @@ void NoticeQueue::add_notice(const HeaderRecord& record) {
       return record.type == RecordType::gap && queued.type == RecordType::reset &&
              queued.epoch == record.epoch;
     });
-    entry = entries_.insert(successor, {record, GapAccumulator{}});
+    entry = entries_.insert(successor, {notice, GapAccumulator{}});
   }
   if (record.type == RecordType::gap) {
     const auto gaps = entry->gaps.get_gaps();
@@ -47,13 +51,14 @@ void NoticeQueue::add_notice(const HeaderRecord& record) {
   }
 }
 
-HeaderRecord NoticeQueue::get_first_notice() const {
-  HeaderRecord record = entries_.front().record;
-  if (const auto gap = entries_.front().gaps.peek_gap()) {
-    record.sequence = gap->first_sequence;
-    record.count = gap->count;
+Notice NoticeQueue::get_first_notice() const {
+  const Entry& entry = entries_.front();
+  Notice notice{entry.record, entry.peer_name};
+  if (const auto gap = entry.gaps.peek_gap()) {
+    notice.record.sequence = gap->first_sequence;
+    notice.record.count = gap->count;
   }
-  return record;
+  return notice;
 }
 
 void NoticeQueue::remove_first_notice() {

@@ -10,11 +10,11 @@ namespace mpdgram::daemon {
 /// The notices of one channel that wait for space in the application's socket, in their order.
 class NoticeQueue {
  public:
-  /// Merges gaps by epoch, and refusals by reason. The payload must have static storage.
-  void add_notice(const HeaderRecord& record);
+  /// Merges gaps by connection, and refusals by reason. The payload must have static storage.
+  void add_notice(const Notice& notice);
   void record_send(const Delivery& delivery) { latest_send_ = {delivery.epoch, delivery.sequence}; }
   /// These two need a notice in the queue.
-  [[nodiscard]] HeaderRecord get_first_notice() const;
+  [[nodiscard]] Notice get_first_notice() const;
   void remove_first_notice();
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
@@ -23,8 +23,7 @@ class NoticeQueue {
   [[nodiscard]] bool is_urgent() const;
 
  private:
-  struct Entry {
-    HeaderRecord record;
+  struct Entry : Notice {
     GapAccumulator gaps;  ///< Not empty if `record` is a gap.
   };
 

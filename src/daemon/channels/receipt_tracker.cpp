@@ -31,11 +31,19 @@ receipts::Header ReceiptTracker::make_header(TimePoint now, const Delivery& deli
   return header;
 }
 
-void ReceiptTracker::add_datagrams(TimePoint now, std::span<const Delivery> deliveries) {
+void ReceiptTracker::add_datagrams(TimePoint now, std::span<const Delivery> deliveries,
+                                   std::string_view peer_name) {
+  if (add_notice_ && (!peer_name_ || *peer_name_ != peer_name)) {
+    peer_name_ = std::make_shared<const std::string>(peer_name);
+  }
   for (std::size_t index = 0; index < deliveries.size(); ++index) {
     const Delivery& delivery = deliveries[index];
-    pending_.push_back({delivery.receipt, now, delivery.deadline, delivery.epoch, delivery.sequence,
-                        delivery.payload.size(), nonces_[index]});
+    pending_.push_back({delivery.receipt,
+                        now,
+                        delivery.deadline,
+                        {peer_name_, delivery.epoch, delivery.sequence},
+                        delivery.payload.size(),
+                        nonces_[index]});
     monitor_.get_share().add_datagrams({1, delivery.payload.size()});
   }
 }
@@ -44,7 +52,7 @@ void ReceiptTracker::handle_receipt(TimePoint arrival_time, receipts::ReceiptTyp
                                     std::uint32_t index, std::uint32_t nonce) {
   if (const auto entry = timed_out_.extract({index, nonce});
       entry && type == receipts::ReceiptType::expired) {
-    add_notice_({RecordType::gap, 1, entry.mapped().first, entry.mapped().second});
+    report_gap(entry.mapped());
   }
   const std::uint32_t offset = index - first_index_;
   if (offset >= pending_.size() || pending_[offset].nonce != nonce || pending_[offset].is_settled) {
@@ -60,9 +68,7 @@ void ReceiptTracker::handle_receipt(TimePoint arrival_time, receipts::ReceiptTyp
     settle_unconfirmed(datagram);
   } else {
     counters_.count_drops(ChannelDropReason::application_expired);
-    if (add_notice_) {
-      add_notice_({RecordType::gap, 1, datagram.epoch, datagram.sequence});
-    }
+    report_gap(datagram.position);
   }
   datagram.receipt = {};
   datagram.is_settled = true;
@@ -104,10 +110,16 @@ void ReceiptTracker::handle_timeouts(TimePoint now) {
       timed_out_.clear();
     }
     if (add_notice_ && answered_count_ == 0 && timed_out_.size() < kMaxTimedOutCount) {
-      timed_out_[{first_index_, datagram.nonce}] = {datagram.epoch, datagram.sequence};
+      timed_out_[{first_index_, datagram.nonce}] = datagram.position;
     }
     settle_unconfirmed(datagram);
     remove_settled_datagrams();
+  }
+}
+
+void ReceiptTracker::report_gap(const Position& position) {
+  if (add_notice_) {
+    add_notice_({{RecordType::gap, 1, position.epoch, position.sequence}, *position.peer_name});
   }
 }
 

@@ -19,7 +19,7 @@ class ReceiptTracker {
   /// outcomes of the connection's later datagrams wait as long.
   static constexpr Duration kReportTimeout = 1250ms;
 
-  using NoticeHandler = std::function<void(const HeaderRecord&)>;
+  using NoticeHandler = std::function<void(const Notice&)>;
 
   /// `add_notice` is empty without a header. The other arguments must outlive the tracker.
   ReceiptTracker(ReceiptPort& port, ConsumerMonitor& monitor, ChannelCounters& counters,
@@ -33,7 +33,8 @@ class ReceiptTracker {
   [[nodiscard]] receipts::Header make_header(TimePoint now, const Delivery& delivery,
                                              std::size_t batch_index);
   /// Follows that call if it may have sent any of `deliveries`.
-  void add_datagrams(TimePoint now, std::span<const Delivery> deliveries);
+  void add_datagrams(TimePoint now, std::span<const Delivery> deliveries,
+                     std::string_view peer_name);
   void handle_receipt(TimePoint arrival_time, receipts::ReceiptType type, std::uint32_t index,
                       std::uint32_t nonce);
   /// Every receipt that had arrived by `now` must have been handled.
@@ -41,17 +42,24 @@ class ReceiptTracker {
   [[nodiscard]] bool is_empty() const { return pending_.empty(); }
 
  private:
+  /// What a gap notice states. The channel's peer may have changed by then.
+  struct Position {
+    std::shared_ptr<const std::string> peer_name;  ///< Null without `add_notice_`.
+    Epoch epoch = 0;
+    SequenceNumber sequence = 0;
+  };
+
   struct PendingDatagram {
     Receipt receipt;
     TimePoint send_time;
     TimePoint deadline;
-    Epoch epoch = 0;
-    SequenceNumber sequence = 0;
+    Position position;
     std::size_t payload_size = 0;
     std::uint32_t nonce = 0;
     bool is_settled = false;
   };
 
+  void report_gap(const Position& position);
   void settle_unconfirmed(PendingDatagram& datagram);
   /// Updates the flow's share for the first `count` of `pending_`, which have left the socket.
   void release_share(TimePoint now, std::size_t count, bool is_missed);
@@ -61,6 +69,7 @@ class ReceiptTracker {
   ConsumerMonitor& monitor_;
   ChannelCounters& counters_;
   NoticeHandler add_notice_;
+  std::shared_ptr<const std::string> peer_name_;  ///< Of the latest datagram.
   std::uint32_t id_ = port_.add_tracker(*this);
   std::array<std::uint32_t, io::kMaxSegmentCount> nonces_{};  ///< Of the next send call.
   RingQueue<PendingDatagram> pending_;
@@ -69,10 +78,9 @@ class ReceiptTracker {
   // has passed.
   std::size_t answered_count_ = 0;
   std::size_t expired_count_ = 0;
-  /// The epoch and sequence number, by index and nonce, of the first datagrams that have timed out
+  /// The positions, by index and nonce, of the first datagrams that have timed out
   /// in the application's latest pause. A report still causes a gap notice.
-  absl::btree_map<std::pair<std::uint32_t, std::uint32_t>, std::pair<Epoch, SequenceNumber>>
-      timed_out_;
+  absl::btree_map<std::pair<std::uint32_t, std::uint32_t>, Position> timed_out_;
   bool has_resumed_ = false;             ///< Since the latest of them.
   Duration min_wait_ = Duration::max();  ///< Approximates the round trip to the application.
   TimePoint lag_start_time_ = kNever;    ///< The first of the latest consecutive slow receipts.

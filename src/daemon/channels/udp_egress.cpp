@@ -25,8 +25,8 @@ UdpEgress::~UdpEgress() {
   notice_limiter_ = {};
   write_pending_notices();
   for (; !notices_.is_empty(); notices_.remove_first_notice()) {
-    if (const HeaderRecord record = notices_.get_first_notice(); is_state_change(record.type)) {
-      send_notice(record);  // It may still fit.
+    if (const Notice notice = notices_.get_first_notice(); is_state_change(notice.record.type)) {
+      send_notice(notice);  // It may still fit.
     }
   }
 }
@@ -76,8 +76,8 @@ bool UdpEgress::handle_tick(TimePoint now, bool has_all_receipts) {
   return has_unread_datagrams || !notices_.is_empty() || (receipts_ && !receipts_->is_empty());
 }
 
-std::size_t UdpEgress::get_header_size() const {
-  return (config_.has_header ? kFixedHeaderSize + context_.peer_name.size() : 0) +
+std::size_t UdpEgress::get_header_size(std::string_view peer_name) const {
+  return (config_.has_header ? kFixedHeaderSize + peer_name.size() : 0) +
          (config_.has_receipts ? sizeof(receipts::Header) : 0);
 }
 
@@ -108,7 +108,7 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
   }
   SendSize size{deliveries.size()};
   for (const Delivery& delivery : deliveries) {
-    size.byte_count += get_header_size() + delivery.payload.size();
+    size.byte_count += get_header_size(context_.peer_name) + delivery.payload.size();
   }
   write_pending_notices();
   const Duration lifetime = deliveries.front().deadline - deliveries.front().capture_time;
@@ -138,7 +138,7 @@ std::optional<ChannelDropReason> UdpEgress::send_deliveries(std::span<const Deli
       return ChannelDropReason::expired;
     }
     datagrams[index] =
-        get_header_size() == 0
+        get_header_size(context_.peer_name) == 0
             ? delivery.payload
             : context_.worker.encoder.encode_record(
                   make_header_record(delivery, now), delivery.channel, context_.peer_name,
@@ -161,7 +161,7 @@ void UdpEgress::settle_sent_deliveries(TimePoint end_time, std::span<const Deliv
     logged_drop_reason_.reset();
   }
   if (receipts_ && !is_rejected) {
-    receipts_->add_datagrams(end_time, deliveries);
+    receipts_->add_datagrams(end_time, deliveries, context_.peer_name);
     return;
   }
   for (const Delivery& delivery : deliveries) {
@@ -190,7 +190,7 @@ void UdpEgress::handle_drop(const Delivery& delivery, ChannelDropReason reason) 
                     : std::string{to_string(reason)});
   }
   if (config_.has_header) {
-    queue_notice({RecordType::gap, 1, delivery.epoch, delivery.sequence});
+    queue_notice({{RecordType::gap, 1, delivery.epoch, delivery.sequence}, context_.peer_name});
   }
   if (reason == ChannelDropReason::expired) {
     write_pending_notices();
@@ -199,13 +199,13 @@ void UdpEgress::handle_drop(const Delivery& delivery, ChannelDropReason reason) 
 
 void UdpEgress::write_notice(const HeaderRecord& record) {
   if (config_.has_header && monitor_) {
-    queue_notice(record);
+    queue_notice({record, context_.peer_name});
     write_pending_notices();
   }
 }
 
-void UdpEgress::queue_notice(const HeaderRecord& record) {
-  notices_.add_notice(record);
+void UdpEgress::queue_notice(const Notice& notice) {
+  notices_.add_notice(notice);
   request_ticks();
 }
 
@@ -221,14 +221,14 @@ bool UdpEgress::write_first_notice() {
   if (!is_urgent && !notice_limiter_.has_token(now, kNoticeLimit)) {
     return false;
   }
-  const HeaderRecord record = notices_.get_first_notice();
-  const SendSize size{1, get_header_size() + record.payload.size()};
+  const Notice notice = notices_.get_first_notice();
+  const SendSize size{1, get_header_size(notice.peer_name) + notice.record.payload.size()};
   if (const auto reason = monitor_->begin_notice(now, size, is_urgent)) {
     // An application that starts later has no use for the history of the connections.
     return is_urgent && reason == ChannelDropReason::port_unreachable;
   }
   notice_limiter_.take_token(now, kNoticeLimit);
-  const bool is_sent = send_notice(record);
+  const bool is_sent = send_notice(notice);
   monitor_->end_send(now, size, false);
   if (monitor_->lacks_socket()) {
     read_errors();
@@ -236,16 +236,16 @@ bool UdpEgress::write_first_notice() {
   return is_sent;
 }
 
-bool UdpEgress::send_notice(const HeaderRecord& record) {
+bool UdpEgress::send_notice(const Notice& notice) {
   std::optional<receipts::Header> prefix;
   if (config_.has_receipts) {
     prefix = context_.worker.receipt_port.make_header(receipts::Header::kIsNotice |
                                                       receipts::Header::kHasVersion1Header);
   }
-  const Payload notice = context_.worker.encoder.encode_record(record, config_.send_options.channel,
-                                                               context_.peer_name, prefix);
+  const Payload datagram = context_.worker.encoder.encode_record(
+      notice.record, config_.send_options.channel, notice.peer_name, prefix);
   // A send call fails once with the ICMP error of an earlier datagram.
-  return send_datagrams({&notice, 1}) || send_datagrams({&notice, 1});
+  return send_datagrams({&datagram, 1}) || send_datagrams({&datagram, 1});
 }
 
 bool UdpEgress::send_datagrams(std::span<const Payload> datagrams) {

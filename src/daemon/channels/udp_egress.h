@@ -80,12 +80,12 @@ class UdpEgress : public EgressHook {
 
  private:
   void request_ticks();
-  void queue_notice(const HeaderRecord& record);
+  void queue_notice(const Notice& notice);
   void write_pending_notices();
   /// Returns false if the notice must stay in the queue.
   [[nodiscard]] bool write_first_notice();
-  bool send_notice(const HeaderRecord& record);
-  [[nodiscard]] std::size_t get_header_size() const;
+  bool send_notice(const Notice& notice);
+  [[nodiscard]] std::size_t get_header_size(std::string_view peer_name) const;
   /// Returns a reason only if none of `deliveries` was sent.
   [[nodiscard]] std::optional<ChannelDropReason> try_send(std::span<const Delivery> deliveries);
   [[nodiscard]] std::optional<ChannelDropReason> send_deliveries(
