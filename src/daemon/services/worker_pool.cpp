@@ -1,5 +1,7 @@
 #include "daemon/services/worker_pool.h"
 
+#include "runtime/io/heap.h"
+
 namespace mpdgram::daemon {
 
 WorkerPool::WorkerPool(std::span<const std::unique_ptr<Worker>> workers,
@@ -26,6 +28,9 @@ WorkerPool::~WorkerPool() {
 }
 
 void WorkerPool::run_thread(std::size_t thread) {
+  if (slots_.size() > 1) {
+    io::reserve_thread_heap();  // In a failover, all threads create connections at once.
+  }
   Slot& slot = slots_[thread];
   while (!slot.is_outdated || update_group(thread)) {
     if (const auto load = slot.group.run_round()) {
