@@ -148,8 +148,17 @@ def test_renewal_keeps_the_lease_and_removing_the_issuer_ends_it(site: Site) -> 
 
     set_issuers(issuers, 1)
     grant = next_issuer.sign_grant("alice", page.public_key)
-    page.send_record("proof", **page.make_proof(grant, request=7))
-    page.wait_for_record("identity", request=7)
+    requests = itertools.count(7)
+
+    def renew_grant() -> bool:
+        request = next(requests)
+        page.send_record("proof", **page.make_proof(grant, request))
+        answer, = wait_until(lambda: page.list_records("identity", request=request)
+                             or page.list_records("reply", request=request), "the proof's answer")
+        assert answer["type"] == "identity" or "not in the issuers file" in answer["error"]
+        return bool(answer["type"] == "identity")
+
+    wait_until(renew_grant, "the page's worker has the issuers, which follows the log message")
     site.gateway.wait_for_log(next_issuer.public_key)
     set_issuers(issuers[1:], 2)
     site.send_command(page, b"renewed")
