@@ -89,6 +89,20 @@ TEST(OpenSenderIssueTest, RareBatchesSurvivePathDeath) {
                     report.get_number("/events/0/first_500ms_on_time_ratio"), kPromisedRatio);
 }
 
+TEST(OpenSenderIssueTest, RarePairsOfDatagramsSurvivePathDeath) {
+  const Report report = simulate_parts({R"(
+    duration_s = 10.6
+    robots = 50
+    traffic = [{rate_pps = 2, phase_ms = 0}, {rate_pps = 2, phase_ms = 5}]
+    path = [{name = "a", delay_ms = 15}, {name = "b", delay_ms = 35}]
+    event = [{at_s = 8, spread_s = 2, path = "a", state = "blackhole"}])"});
+  // The whole run shows that the scenario carries traffic.
+  ASSERT_GT(report.get_on_time_ratio(), 0.9);
+  const double ratio = report.get_number("/events/0/first_500ms_on_time_ratio");
+  expect_known_issue("Some path deaths cost over 1% of the next 500 ms", ratio >= kPromisedRatio,
+                     fmt::format("{:.3f} on time", ratio));
+}
+
 TEST(OpenSenderIssueTest, IrregularHighPriorityTrafficSurvivesPathDeath) {
   const Report report = simulate_parts({R"(
     duration_s = 4.6
