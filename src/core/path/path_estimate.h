@@ -61,6 +61,9 @@ struct PathEstimate {
   congestion::SendLimit limit;
 
   [[nodiscard]] bool is_policed() const { return limit.policed_rate > 0; }
+  [[nodiscard]] Duration get_link_time(std::size_t bytes) const {
+    return from_seconds(static_cast<double>(bytes) / capacity);
+  }
   /// Returns false if the congestion controller admits no batch.
   [[nodiscard]] bool has_credit() const { return limit.credit > 0 || is_policed(); }
   /// Returns for how long the packet must wait for a policer's tokens.

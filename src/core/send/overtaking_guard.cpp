@@ -62,7 +62,7 @@ Duration OvertakingGuard::compute_successor_wait(TimePoint now, const QueuedBatc
       path.base_delay > urgent_frames_.get_period() + max_wait ||
       now - urgent_offer_time_ < kMaxOfferError ||
       *offer_time + kMaxOfferError + delay - path.link_time +
-              from_seconds(static_cast<double>(batch.remaining_bytes) / path.capacity) >
+              path.get_link_time(batch.remaining_bytes) >
           batch.deadline) {
     return 0s;
   }
