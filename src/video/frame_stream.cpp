@@ -46,9 +46,11 @@ std::optional<DecodableFrame> FrameStream::handle_datagram(const Datagram& datag
 }
 
 std::optional<DecodableFrame> FrameStream::finish_assembly() {
-  const auto frame = assembler_.finish_frame(concealer_);
+  const auto frame =
+      assembler_.finish_frame(get_time() <= assembler_.get_deadline() ? concealer_ : nullptr);
   const Duration remaining_lifetime = frame ? frame->deadline - get_time() : Duration::min();
-  if (remaining_lifetime < Duration::zero()) {
+  // Like decoding, concealment that has started on time may end after the deadline.
+  if (remaining_lifetime < (frame && frame->is_concealed ? -kConcealmentTime : Duration::zero())) {
     // The next frame shows whether this one was a reference, and then requests a keyframe.
     record_cause(StallCause::datagrams_lost);
     return std::nullopt;
