@@ -61,6 +61,29 @@ TEST_F(PathModelTest, ShortPausesBetweenTrainsDoNotRaiseRate) {
   EXPECT_LT(model.get_capacity(now), 1.15 * rate);
 }
 
+TEST_F(PathModelTest, JitterProvesNoRateAboveThatOfLink) {
+  jitter = 24ms;
+  for (unsigned seed = 1; seed <= 50; ++seed) {
+    random.seed(seed * 1'000'003);
+    model = {};
+    send_trains(50, 4, 60ms);
+    EXPECT_LT(model.get_proven_rate(now), rate) << "seed " << seed;
+    send_trains(1, 200, 1s);
+    EXPECT_GT(model.get_proven_rate(now), 0.8 * rate) << "seed " << seed;
+  }
+}
+
+TEST_F(PathModelTest, JitterBetweenSmallPacketsDisprovesNoRate) {
+  jitter = 24ms;
+  for (int round = 0; round < 2000; ++round) {
+    packet_size = 1200;
+    send_trains(1, 1, 40ms);
+    packet_size = 100;
+    send_trains(1, 3, 40ms);
+    ASSERT_GT(model.get_capacity(now), rate / 2) << "round " << round;
+  }
+}
+
 TEST_F(PathModelTest, PacedStreamDoesNotConfirmRateThatIsFarTooLow) {
   rate = 30e3;
   send_trains(5, 10, 1s);

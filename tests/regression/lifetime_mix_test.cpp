@@ -46,6 +46,30 @@ TEST(LifetimeMixTest, QueueOfMessageLeavesTimeForWholeFrame) {
   EXPECT_GE(report.get_on_time_ratio("video"), kPromisedRatio);
 }
 
+// The first message waited for a measurement that only it could cause, and then left at 24 Mbit/s.
+TEST(LifetimeMixTest, FirstMessageOnDistantLinkMakesNothingLate) {
+  const Report report = simulate_parts({R"(
+    duration_s = 5
+    warmup_s = 0.5
+    robots = 8
+    path = [{name = "a", delay_ms = 66, jitter_ms = 3, rate_mbps = 15}]
+    traffic = [{direction = "down", priority = "high", rate_pps = 73, size_bytes = 900},
+               {direction = "down", rate_pps = 1.9, size_bytes = 145000, lifetime_ms = 1900}])"});
+  EXPECT_GE(report.get_on_time_ratio(), 0.999);
+}
+
+TEST(LifetimeMixTest, MessagesOnNearlyFullLinkWithHeavyJitterMakeNothingLate) {
+  EXPECT_GE(compute_mean_on_time_ratio({R"(
+    duration_s = 8
+    warmup_s = 2
+    robots = 8
+    path = [{name = "a", delay_ms = 30, jitter_ms = 24, rate_mbps = 6.3}]
+    traffic = [{age_ms = 30, rate_pps = 68, burst = 4, size_bytes = 1100},
+               {rate_pps = 2.2, size_bytes = 135000, lifetime_ms = 1500}])"},
+                                       3),
+            0.998);
+}
+
 TEST(LifetimeMixTest, PacketsThatAreReorderedWithinTheirLifetimeAreDelivered) {
   EXPECT_GE(compute_mean_on_time_ratio({R"(
     duration_s = 10

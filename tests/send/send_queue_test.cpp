@@ -43,6 +43,25 @@ class SendQueueTest : public testing::Test {
   SendQueue queue;
 };
 
+TEST(ShortestLifetimeTest, LongerLifetimeNeverReplacesThatOfSteadyFlow) {
+  ShortestLifetime shortest;
+  for (TimePoint now{1h}; now < TimePoint{1h + 5s}; now += 10ms) {
+    // The short one varies, so it rarely renews its own minimum.
+    const auto step = (now - TimePoint{1h}) / 10ms;
+    shortest.add_batch(now, step % 7 == 0 ? 80ms + step * 1us : 250ms);
+    ASSERT_LT(shortest.remaining_time, 81ms) << "step " << step;
+  }
+}
+
+TEST(ShortestLifetimeTest, InheritedLifetimeOutlastsOverlapOfMove) {
+  ShortestLifetime shortest;
+  shortest.add_batch(TimePoint{1h}, 80ms, 0s, 1s);
+  shortest.add_batch(TimePoint{1h + 1500ms}, 250ms);
+  EXPECT_EQ(shortest.remaining_time, 80ms);
+  shortest.add_batch(TimePoint{1h + 2s}, 250ms);
+  EXPECT_EQ(shortest.remaining_time, 250ms);
+}
+
 TEST_F(SendQueueTest, BatchesOfOnePriorityLeaveInOrder) {
   push_batch(10, kVideo, {100, 200});
   push_batch(20, {.channel = 4, .priority = Priority::low}, {300});

@@ -210,9 +210,7 @@ TEST(SearchSeedTest, NothingIsLostInPlannedMoveWithJitter) {
 }
 
 TEST(SearchSeedTest, NothingIsLostInPlannedMoveOnLegsThatLeaveLittleTime) {
-  const std::string failure = find_failure_with_operators(1'002'960);
-  expect_known_issue("A datagram can be lost shortly after a planned move", failure.empty(),
-                     failure);
+  expect_no_failures_with_operators({1'002'960, 8'602'104, 8'602'604, 8'607'836});
 }
 
 TEST(SearchSeedTest, MoveWaitsForLastPacketOfMessage) {

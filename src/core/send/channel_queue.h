@@ -72,6 +72,7 @@ class ChannelQueue {
   PayloadPool::Handle pop_payload();
 
   [[nodiscard]] bool empty() const { return batches_.empty(); }
+  [[nodiscard]] std::size_t get_batch_count() const { return batches_.size(); }
   [[nodiscard]] QueuedBatch& get_oldest_batch() { return batches_.front(); }
   [[nodiscard]] const QueuedBatch& get_newest_batch() const { return batches_.back(); }
   /// Returns the highest priority of all batches, which the oldest one inherits.

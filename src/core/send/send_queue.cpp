@@ -57,9 +57,10 @@ void SendQueue::push_batch(TimePoint now, const QueuedBatch& batch, Batch payloa
   }
 }
 
-void SendQueue::expect_lifetime(TimePoint now, Duration remaining_time, Duration relay_delay) {
+void SendQueue::expect_lifetime(TimePoint now, Duration remaining_time, Duration relay_delay,
+                                Duration extension) {
   if (remaining_time > 0s && remaining_time <= kMaxShortLifetime) {
-    shortest_lifetime_.add_batch(now, remaining_time, relay_delay);
+    shortest_lifetime_.add_batch(now, remaining_time, relay_delay, extension);
   }
 }
 

@@ -20,17 +20,27 @@ inline constexpr Duration kMaxShortLifetime = 2 * kDefaultLifetime;
 
 /// The least time that any of the batches of the last second had left.
 struct ShortestLifetime {
-  void add_batch(TimePoint now, Duration batch_time, Duration batch_relay_delay = 0s) {
-    if (batch_time <= remaining_time || now - time >= 1s) {
-      *this = {batch_time, batch_relay_delay, now};
+  /// The batch counts for `extension` longer than others.
+  void add_batch(TimePoint now, Duration batch_time, Duration batch_relay_delay = 0s,
+                 Duration extension = 0s) {
+    if (now - time >= 1s) {
+      *this = {now < expiry ? next_remaining_time : Duration::max(), batch_relay_delay, now,
+               expiry};
     }
-    expiry = now + 1s;
+    if (batch_time <= remaining_time) {
+      *this = {batch_time, batch_relay_delay, now + extension, expiry};
+    } else if (now - time >= 500ms) {
+      next_remaining_time = std::min(next_remaining_time, batch_time);
+    }
+    expiry = std::max(expiry, now + extension + 1s);
   }
 
   Duration remaining_time{};
   Duration relay_delay{};  ///< The part of it that a second leg needs.
   TimePoint time = kDistantPast;
   TimePoint expiry = kDistantPast;  ///< Follows the latest of all such batches.
+  /// The least of the latest half second, which replaces `remaining_time` when that is too old.
+  Duration next_remaining_time = Duration::max();
 };
 
 /// The admitted batches that are not wholly transmitted.
@@ -89,7 +99,8 @@ class SendQueue {
   /// Returns about the size of the largest recent batch among those.
   [[nodiscard]] std::size_t get_short_batch_bytes() const { return short_batch_bytes_; }
   /// Updates the ShortestLifetime as a batch with `remaining_time` would, if that is short.
-  void expect_lifetime(TimePoint now, Duration remaining_time, Duration relay_delay);
+  void expect_lifetime(TimePoint now, Duration remaining_time, Duration relay_delay,
+                       Duration extension = 0s);
   /// Describes the traffic that may have to follow a batch through a link's queue.
   [[nodiscard]] const ShortestLifetime& get_shortest_lifetime() const { return shortest_lifetime_; }
 

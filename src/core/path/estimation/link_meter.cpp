@@ -27,6 +27,8 @@ constexpr int kMaxJitterDelay = 6;
 constexpr double kMaxUnprovenSlowdown = 3;
 /// Smaller packets are too short on the link to give more than a bound on its rate.
 constexpr double kMinTestSize = 400;
+/// Their spacing is nearly all jitter, so only a delay of this many deviations disproves a rate.
+constexpr int kMaxSmallJitterDelay = 10;
 /// In seconds per byte: 10 Gbit/s.
 constexpr double kMinTimePerByte = 8e-10;
 
@@ -86,6 +88,10 @@ Duration LinkMeter::compute_max_spacing(const Sample& sample) const {
 
 double LinkMeter::compute_max_link_seconds(const Sample& sample) const {
   const bool is_mean_precise = mean_.seconds > kJitterRange * to_seconds(sample.jitter);
+  if (!is_mean_precise && sample.size < kMinTestSize && sample.proven_rate > 0 &&
+      sample.queue_delay < kMaxSmallJitterDelay * sample.jitter) {
+    return sample.size / std::min(sample.proven_rate, get_rate(sample.time));
+  }
   const bool is_in_train =
       sample.send_spacing < kMaxTrainSpacing && (is_mean_precise || train_position_ > 1);
   if (is_in_train || sample.queue_delay >= kMaxJitterDelay * sample.jitter) {

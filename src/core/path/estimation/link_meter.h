@@ -27,6 +27,7 @@ class LinkMeter {
     Duration jitter{};
     /// Other senders keep the link busy, so their packets fall between any two that are spaced.
     bool is_shared = false;
+    double proven_rate = 0;  ///< See RateProof.
   };
 
   /// Returns true if the packet waited for its predecessor.
@@ -41,10 +42,6 @@ class LinkMeter {
   /// Returns the lower end of the interval.
   [[nodiscard]] double get_min_rate(TimePoint now) const {
     return 1 / recent_.get_time_per_byte(get_error_seconds(now));
-  }
-  /// The same for the mean, whose samples are too few while the link carries no long train.
-  [[nodiscard]] double get_min_mean_rate() const {
-    return 1 / mean_.get_time_per_byte(get_error_seconds(sample_time_));
   }
   /// Returns the part of the latest packet's delay that the subflow's own packets caused.
   [[nodiscard]] Duration get_own_delay() const { return own_delay_; }
