@@ -90,6 +90,36 @@ The other seven are for overloaded gateways, driven overload, standbys and loss 
 **The bound.** Deleting all 18 would leave about 9,100 lines. The other 670 would have to be fixes whose tests then fail.
 Merging the 36 pairs of headers and sources would save several hundred lines, and simplify nothing.
 
+## A fourth attempt
+
+We read both directories again, this time for a smaller design with the same behaviour. **The goal is missed: they have 9,343 lines.** Refactoring deleted 14, with identical reports in 465 simulations,
+and moved none. [Padding for policers](policer-test-by-padding.md) added about 60, and other changes about 25.
+
+| What we looked for | What we found |
+| --- | --- |
+| Repeated code | No run of four identical lines. Six forwarders of `Sender`, one query of the standbys and one expression were merged |
+| Several estimators of one quantity | Four count losses, but decide different things with different laws: a path's risk, a rate reduction, a bucket's fit, and a hint per datagram. Merging the two rate meters [lost before](#candidates-that-stay) |
+| Parallel code for batches, messages and datagrams | None: all are a `QueuedBatch` |
+| Reference policies | CCID 2 and two schedulers (about 190 lines) are documented options, so they stay |
+| Finished switches | The nine newest take under 20 lines, and stay for the next measurement |
+| Code with another job | The arrival log and meter, the two clocks and the path status (about 500 lines). They were among the 8,430 too, so moving them would only change the count |
+
+The 913 lines of growth are mostly fixes with tests: the metered backup (181), fair channels (135), steps of the peer's clock (61), and admission, standbys and pacing in `Sender` and the placement (about 290).
+
+**Random scenarios cannot select a mechanism to delete.** Each of 18 switches ran on 200 new ones. Only `policer-model`, `outage-risk`, `deferral` and `recovery-prober` gained more than two standard errors,
+and `bucket-prober` cost 0.04 points, since those policers never end. But the means over whole runs do not even show the hold, which keeps the promise after a path's death.
+On 20 new seeds of `loss-per-death-framed` with 120 robots, in percent missed of the first 500 ms, with standard errors of 0.05 to 0.2:
+
+| Disabled | First event | Third | Fourth |
+| --- | --- | --- | --- |
+| Nothing | 0.5 | 2.2 | 2.9 |
+| `hold` | 1.5 | 3.1 | 4.8 |
+| `split` | 0.9 | 3.8 | 0.4 |
+| `markers` | 0.5 | 2.0 | 4.0, for a limit of 3.5 |
+| `frame-prediction` | 0.5 | 1.4 | 2.7 |
+
+Frame prediction gains nothing here, and even loses in the third event. It stays for sparse commands, and because the overtaking guard needs it. Using it only for sparse traffic is untried, and would save no lines.
+
 ## Targets at their limits
 
 | Target | Limit | 0.4.0 | Now | New seeds |
@@ -102,3 +132,11 @@ Merging the 36 pairs of headers and sources would save several hundred lines, an
 
 The first miss is chance: by the spread of the seeds, about one in ten has it in either version. Beyond random loss, a robot loses about ten datagrams there, which is the one keyframe that shows the policer.
 A slower growth of the policed rate gained 0.00003. The last row is a real increase, of which the probes of unused paths explain only 0.08.
+
+Later findings:
+
+- **Policed keyframes** were [no chance](policer-test-by-padding.md), and now have 0.9974 on 20 new seeds.
+- **The overhead of sparse commands is not the sender's.** When 80% of the robots lose a path, the gateways take that for [their own loss](lossy-gateways.md) and offer each driven robot a move, twice.
+  Without those offers it is 4.85 instead of 5.29, and repeated zone surveys are another 0.15. Without the deaths, and with 400 robots, it is 4.43, against 4.53 in 0.4.0.
+- **Driven control** has 38.0 ± 0.6 ms on 20 new seeds, and 0.4.0 has 38.7. The target's own seed moves between 39.4 and 41.5.
+- **Four cameras** have 66.1 ± 0.4 ms on 20 new seeds. Unrelated changes move the target's own seed between 68.2 and 70.6. Leaving a path at 3 ms of extra queue instead of 15 gave 71 against 67 (4 seeds), and at 25 ms, 66.3.
