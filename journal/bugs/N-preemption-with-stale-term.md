@@ -14,7 +14,7 @@ A supervisor's request may name any term since the latest grant to a supervisor.
 a delayed copy still cannot restore its own grant.
 
 ## Test
-`LeaseTest.SupervisorPreemptsGrantThatItHasNotSeenButNeverRegainsItsOwn`
+`LeaseTest.SupervisorPreemptsLeaseThatItHasNotSeenButNeverRegainsItsOwn`
 
 ## Cost
 None.

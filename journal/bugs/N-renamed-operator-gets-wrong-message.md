@@ -18,4 +18,4 @@ If the robot's instance, the term and the name are unchanged, the message says t
 
 ## Test
 
-`LeaseClientTest.ReportsRenameIfGatewayWithholdsSessionOfSameGrant`
+`LeaseClientTest.ReportsRenameIfGatewayWithholdsLeaseIdOfSameTerm`

@@ -215,7 +215,7 @@ constexpr wire::EnumRange<LeaseEndReason> get_enum_range(LeaseEndReason /*value*
 }
 
 /// A robot's answer to every LeaseRequest. It also starts each connection of a leased or observed
-/// robot. It describes the latest grant, even if that has ended.
+/// robot. It describes the latest lease, even if that has ended.
 struct LeaseStatus {
   [[nodiscard]] bool is_held() const { return remaining_time.count() > 0; }
 
@@ -224,7 +224,7 @@ struct LeaseStatus {
   bool has_duplicate = false;
   /// The connection from which only planned moves have led to the current one.
   Epoch first_epoch = 0;
-  std::uint32_t term = 0;  ///< How many times the instance has granted the lease.
+  std::uint32_t term = 0;  ///< Counts the acquisitions of the instance's lease.
   LeaseId lease_id{};      ///< 0 after a release, and for every other operator.
   Milliseconds remaining_time{};
   bool is_supervisor = false;
@@ -232,7 +232,7 @@ struct LeaseStatus {
   std::uint64_t missed_command_count = 0;
   /// The shortest lifetime of the robot's channels.
   Milliseconds uplink_lifetime{};
-  std::string_view operator_name;  ///< Empty if the robot knows of no grant.
+  std::string_view operator_name;  ///< Empty if the robot knows of no lease.
   /// The channels on which the gateway's applications may send during a lease.
   std::vector<ChannelId> exempt_channels;
   /// What the robot's leg has added to the latest request's age bound. The gateway adds the
@@ -296,7 +296,7 @@ struct RelayedDatagram {
   StreamId stream{};
   StreamHeader header;
   Payload payload;
-  /// For a command, one more than the LeaseStatus::term of its grant. Otherwise 0.
+  /// For a command, one more than the LeaseStatus::term of its lease. Otherwise 0.
   std::uint64_t command_term = 0;
 
   [[nodiscard]] bool is_valid() const { return payload.size() <= kMaxMessageSize; }

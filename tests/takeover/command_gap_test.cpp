@@ -6,7 +6,7 @@
 namespace mpdgram::takeover {
 namespace {
 
-/// An operator's commands reach a robot whose previous process has granted the lease.
+/// An operator's commands reach a robot whose lease is from its previous process.
 class CommandGapTest : public testing::Test {
  protected:
   static constexpr LeaseId kHolderLeaseId{7};
@@ -41,7 +41,7 @@ class CommandGapTest : public testing::Test {
   FakeHost host;
   LeaseServer server{{.identity = {kInstance},
                       .previous_lease = StoredLease{kHolderLeaseId, "alice", false, now + 3s},
-                      .store_lease = [](const auto& /*grant*/) {}},
+                      .store_lease = [](const auto& /*stored*/) {}},
                      robot.get_endpoint(),
                      host};
   StreamSender stream;

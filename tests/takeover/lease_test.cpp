@@ -55,7 +55,7 @@ TEST_F(LeaseTest, ExcludesSecondLeaseIdOfSameOperator) {
   EXPECT_FALSE(lease.is_held(kStart + 3s));
 }
 
-TEST_F(LeaseTest, SupervisorPreemptsGrantThatItHasNotSeenButNeverRegainsItsOwn) {
+TEST_F(LeaseTest, SupervisorPreemptsLeaseThatItHasNotSeenButNeverRegainsItsOwn) {
   EXPECT_EQ(apply_request(0s, kAliceRequest, 0), "alice");
   EXPECT_EQ(apply_request(1ms, kSupervisorRequest, 0), "supervisor-1");
   EXPECT_EQ(apply_request(2ms, make_request(3, "supervisor-1", LeaseAction::release)), "");
@@ -101,13 +101,13 @@ TEST_F(LeaseTest, LatestHolderComesFirstAfterOutageOfRobot) {
   EXPECT_EQ(apply_request(11s, kBobRequest), "bob");
 }
 
-TEST_F(LeaseTest, NextProcessContinuesOnlyLatestGrant) {
+TEST_F(LeaseTest, NextProcessContinuesOnlyLatestLease) {
   apply_request(0s, kAliceRequest);
   apply_request(1s, kSupervisorRequest);
-  const StoredLease grant = lease.get_stored_lease(kStart).value();
+  const StoredLease stored = lease.get_stored_lease(kStart).value();
   lease = {kIdentity, 3s};
   EXPECT_EQ(apply_request(2s, kAliceRenewal), "");
-  lease.restore_lease(kStart + 2s, grant);
+  lease.restore_lease(kStart + 2s, stored);
   EXPECT_TRUE(lease.admit_command(kStart + 2s, {kSupervisorRequest.lease_id}));
   EXPECT_EQ(apply_request(2s, kBobRequest), "supervisor-1");
   EXPECT_EQ(apply_request(9s, kAliceRenewal), "");
@@ -115,17 +115,17 @@ TEST_F(LeaseTest, NextProcessContinuesOnlyLatestGrant) {
 
 TEST_F(LeaseTest, NextProcessDoesNotReviveLeaseWithinRoundingOfExpiry) {
   apply_request(1ms, kAliceRequest);
-  const StoredLease grant = lease.get_stored_lease(kStart + 3010ms).value();
+  const StoredLease stored = lease.get_stored_lease(kStart + 3010ms).value();
   lease = {kIdentity, 3s};
-  lease.restore_lease(kStart + 3020ms, grant);
+  lease.restore_lease(kStart + 3020ms, stored);
   EXPECT_FALSE(lease.is_held(kStart + 3020ms));
 }
 
 TEST_F(LeaseTest, NextProcessDoesNotProlongLease) {
   apply_request(0s, kAliceRequest);
-  const StoredLease grant = lease.get_stored_lease(kStart).value();
+  const StoredLease stored = lease.get_stored_lease(kStart).value();
   lease = {kIdentity, 3s};
-  lease.restore_lease(kStart + 2s, grant);
+  lease.restore_lease(kStart + 2s, stored);
   EXPECT_TRUE(lease.is_held(kStart + 3s - 1ns));
   EXPECT_FALSE(lease.is_held(kStart + 3250ms));
   EXPECT_EQ(apply_request(10s, kAliceRenewal), "alice");
@@ -145,7 +145,7 @@ TEST_F(LeaseTest, RunsFromSendTimeOfRequest) {
   EXPECT_EQ(lease.get_status(kStart + 400ms).remaining_time, 2600ms);
 }
 
-TEST_F(LeaseTest, GrantsNeitherQueryNorRequestForAnotherInstance) {
+TEST_F(LeaseTest, AcceptsNeitherQueryNorRequestForAnotherInstance) {
   EXPECT_EQ(apply_request(0s, make_request(1, "alice", LeaseAction::query)), "");
   LeaseRequest request = kAliceRequest;
   request.instance = InstanceId{12};
@@ -298,7 +298,7 @@ TEST(LeaseServerTest, ReportsExpiryWhileNoProcessRanOnce) {
   std::optional stored_lease{StoredLease{kAliceRequest.lease_id, "alice", false, now + 3s}};
   const auto run_process = [&] {
     LeaseServer server{{.previous_lease = stored_lease,
-                        .store_lease = [&](const auto& grant) { stored_lease = grant; }},
+                        .store_lease = [&](const auto& stored) { stored_lease = stored; }},
                        robot.get_endpoint(),
                        host};
     server.handle_tick(now);
@@ -350,7 +350,7 @@ TEST_F(LeaseClientTest, FailsIfLeasePassesToAnotherOperator) {
   EXPECT_THAT(failure, HasSubstr("passed to operator bob"));
 }
 
-TEST_F(LeaseClientTest, ReportsRenameIfGatewayWithholdsLeaseIdOfSameGrant) {
+TEST_F(LeaseClientTest, ReportsRenameIfGatewayWithholdsLeaseIdOfSameTerm) {
   LeaseStatus status = kHeldByAlice;
   client.handle_status(kStart, kStart, status);
   status.lease_id = {};
@@ -358,7 +358,7 @@ TEST_F(LeaseClientTest, ReportsRenameIfGatewayWithholdsLeaseIdOfSameGrant) {
   EXPECT_THAT(failure, HasSubstr("a gateway has another name"));
 }
 
-TEST_F(LeaseClientTest, ReportsNoRenameForLaterGrantToSameName) {
+TEST_F(LeaseClientTest, ReportsNoRenameForLaterTermOfSameName) {
   LeaseStatus status = kHeldByAlice;
   client.handle_status(kStart, kStart, status);
   status.lease_id = {};

@@ -102,7 +102,7 @@ class OperatorStationTest : public testing::Test {
     status.identity = {InstanceId{link}, InstallationId{link}};
     receive_message(link, RelayedMessage{7, encode_control_message(status), get_name(robot)});
   }
-  void receive_grant(PeerId robot) {
+  void receive_own_lease(PeerId robot) {
     receive_status(robot,
                    {.lease_id = get_lease_id(robot), .remaining_time = 3s, .operator_name = "a"});
   }
@@ -125,7 +125,7 @@ class OperatorStationTest : public testing::Test {
   void drive_robot(PeerId robot) {
     acquire_lease(robot);
     answer_lookup(robot);
-    receive_grant(robot);
+    receive_own_lease(robot);
     endpoint.messages.clear();
   }
   void run_tick() { station.handle_tick(now += kTickInterval); }
@@ -171,7 +171,7 @@ TEST_F(OperatorStationTest, OnlyGatewayAndStandbyOfRobotGetItsSteadyRequests) {
   receive_answer(kFirst, 3, RequestProgress::idle_standby);
   take_requests(kFirst);
   for (int count = 0; count < 200; ++count) {
-    receive_grant(kFirst);
+    receive_own_lease(kFirst);
     run_tick();
     ASSERT_THAT(take_requests(kFirst),
                 ElementsAre(Pair(1, LeaseAction::renew), Pair(3, LeaseAction::renew)));
@@ -263,7 +263,7 @@ TEST_F(OperatorStationTest, SecondRobotAtSkippedGatewayEndsTakeover) {
   acquire_lease(kFirst);
   answer_lookup(kFirst, 3);
   run_tick();
-  receive_grant(kFirst);
+  receive_own_lease(kFirst);
   ASSERT_TRUE(send_command(kFirst));
   receive_status(kFirst, {}, 3);
   EXPECT_FALSE(send_command(kFirst));
@@ -289,7 +289,7 @@ TEST_F(OperatorStationTest, SwitchToObservedRobotAcquiresAtOnceAndReleasesPrevio
   EXPECT_THAT(take_requests(kFirst), testing::Contains(Pair(1, LeaseAction::release)));
   EXPECT_THAT(take_requests(kSecond), ElementsAre(Pair(2, LeaseAction::acquire)));
   EXPECT_FALSE(send_command(kFirst) || send_command(kSecond));
-  receive_grant(kSecond);
+  receive_own_lease(kSecond);
   EXPECT_FALSE(send_command(kFirst));
   ASSERT_TRUE(send_command(kSecond));
   EXPECT_EQ(decode_message_as<Command>(endpoint.messages.back().bytes).value().lease_id,
@@ -300,7 +300,7 @@ TEST_F(OperatorStationTest, SecondTakeoverOfRobotWaitsForReleaseOfFirst) {
   drive_robot(kFirst);
   station.release_lease();
   ASSERT_TRUE(station.acquire_lease(kFirst, "r1", LeaseId{9}));
-  receive_grant(kFirst);
+  receive_own_lease(kFirst);
   run_tick();
   EXPECT_THAT(take_requests(kFirst), testing::Each(Pair(testing::_, LeaseAction::release)));
   receive_status(kFirst);
@@ -330,7 +330,7 @@ TEST_F(OperatorStationTest, ResetOfReleasedRobotFollowsOutcomeOfItsLastCommand) 
 TEST_F(OperatorStationTest, ReportsExpiryThatRenewalEndsBeforeNextTick) {
   drive_robot(kFirst);
   now += 3001ms;
-  receive_grant(kFirst);
+  receive_own_lease(kFirst);
   EXPECT_THAT(list_events<LeaseChange>(kFirst),
               ElementsAre(LeaseChange{"a"}, LeaseChange{}, LeaseChange{"a"}));
   EXPECT_TRUE(send_command(kFirst));

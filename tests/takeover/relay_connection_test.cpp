@@ -23,7 +23,7 @@ TEST_F(RelayTest, RelaysDatagramsThatPrecedeFirstStatusOnlyIfItNamesTheLeaseId) 
     receive_message(kAlice, make_renewal());
     receive_uplink(kRobot, "frame");
     EXPECT_THAT(operator_side.sent, IsEmpty());
-    receive_message(kRobot, is_selected_robot ? kGrantToAlice : LeaseStatus{});
+    receive_message(kRobot, is_selected_robot ? kAliceHoldsLease : LeaseStatus{});
     EXPECT_EQ(operator_side.list_messages<RelayedDatagram>().size(), is_selected_robot ? 1 : 0);
   }
 }
@@ -37,7 +37,7 @@ TEST_F(RelayTest, TellsOperatorOfResetAfterLeaseHasExpired) {
 }
 
 TEST_F(RelayTest, LogsNoExpiryForSilentRobot) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   handle_event({kRobot, 1, Reachability{false}});
   robot_relay.handle_tick(kStart + 3s);
   EXPECT_THAT(robot_relay.get_lease_holder(kRobot), IsEmpty());
@@ -45,7 +45,7 @@ TEST_F(RelayTest, LogsNoExpiryForSilentRobot) {
 }
 
 TEST_F(RelayTest, EndsLeaseBeforeReset) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   host.events.clear();
   handle_event({kRobot, 1, Reset{}});
   EXPECT_THAT(host.events, ElementsAre(Event{kRobot, 1, LeaseChange{}}, Event{kRobot, 1, Reset{}}));

@@ -4,7 +4,7 @@ namespace mpdgram::takeover {
 namespace {
 
 TEST_F(RelayTest, ForwardsWhatArrivesOfEachFrameAsOneBatch) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   clear_records();
   receive_slices({0, 1, 2, 3, 4, 6, 8, 10});
   handle_event({kRobot, 1, Gap{9, 1}});
@@ -16,7 +16,7 @@ TEST_F(RelayTest, ForwardsWhatArrivesOfEachFrameAsOneBatch) {
 }
 
 TEST_F(RelayTest, NextRequestEndsBatchOfCommandsWhoseEndWasNeverSent) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   const EncodedMessage bytes = encode_control_message(Command{kLeaseId});
   Delivery delivery = make_delivery(kAlice, kControlChannel, bytes);
   delivery.ends_batch = false;
@@ -26,7 +26,7 @@ TEST_F(RelayTest, NextRequestEndsBatchOfCommandsWhoseEndWasNeverSent) {
 }
 
 TEST_F(RelayTest, DropsBatchOnFullLinkAndTellsRobot) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   clear_records();
   operator_side.is_refusing = true;
   receive_slices({3, 4, 5});
@@ -35,7 +35,7 @@ TEST_F(RelayTest, DropsBatchOnFullLinkAndTellsRobot) {
 }
 
 TEST_F(RelayTest, DropsRestOfInterruptedBatchWithItsFirstPart) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   operator_side.is_refusing = true;
   clear_records();
   receive_slices({3});
@@ -47,9 +47,9 @@ TEST_F(RelayTest, DropsRestOfInterruptedBatchWithItsFirstPart) {
 }
 
 TEST_F(RelayTest, OtherDatagramDoesNotSplitBatch) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   receive_slices({3});
-  receive_message(kRobot, kGrantToAlice);
+  receive_message(kRobot, kAliceHoldsLease);
   receive_slices({4, 5});
   EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 3));  // The status and the frame.
 }
@@ -58,7 +58,7 @@ TEST_F(RelayTest, DoesNotCollectBatchForDistantOperator) {
   LeaseRequest request = make_acquisition();
   request.operator_rtt = 130ms;
   receive_message(kAlice, request);
-  receive_message(kRobot, kGrantToAlice);
+  receive_message(kRobot, kAliceHoldsLease);
   clear_records();
   receive_slices({0, 1, 2});
   EXPECT_THAT(operator_side.batch_sizes, ElementsAre(1, 1, 1));
@@ -70,7 +70,7 @@ TEST_F(RelayTest, PadsConnectionWhoseNumbersTheRobotHasExceeded) {
 }
 
 TEST_F(RelayTest, PassesLossHintOfOperatorLegToRobotWithoutSettling) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   clear_records();
   receive_slices({3, 4, 5});
   handle_event({kAlice, 1, LossHint{0, 1, 0, operator_side.sent.at(0).options.token + 1}});
@@ -80,7 +80,7 @@ TEST_F(RelayTest, PassesLossHintOfOperatorLegToRobotWithoutSettling) {
 }
 
 TEST_F(RelayTest, PassesLossHintThatFollowsOutcome) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   receive_uplink(kRobot, "frame");
   const SendToken token = operator_side.sent.at(0).options.token;
   handle_event({kAlice, 1, OutcomeReport{.count = 1, .first_token = token}});
@@ -91,7 +91,7 @@ TEST_F(RelayTest, PassesLossHintThatFollowsOutcome) {
 }
 
 TEST_F(RelayTest, LogsPositionOnOperatorLegAlsoAfterReceiptTimeout) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   receive_slices({3, 4, 5});
   const SendToken token = operator_side.sent.back().options.token;
   robot_relay.handle_tick(kStart + 3s);
@@ -104,7 +104,7 @@ TEST_F(RelayTest, LogsPositionOnOperatorLegAlsoAfterReceiptTimeout) {
 }
 
 TEST_F(RelayTest, LogsWhetherOwnApplicationMayHaveRelayedDatagram) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   const auto relay_datagram = [&](const auto& use_copy) {
     Delivery delivery = make_uplink_delivery();
     handle_delivery(delivery);
@@ -125,7 +125,7 @@ TEST_F(RelayTest, LogsWhetherOwnApplicationMayHaveRelayedDatagram) {
 }
 
 TEST_F(RelayTest, PassesForwardedOutcomeOfSecondLegToFirstLeg) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   receive_uplink(kRobot, "frame");
   const SendToken token = operator_side.sent.at(0).options.token;
   handle_event({kAlice, 1, OutcomeReport{.count = 1, .first_token = token, .is_forwarded = true}});
@@ -135,7 +135,7 @@ TEST_F(RelayTest, PassesForwardedOutcomeOfSecondLegToFirstLeg) {
 }
 
 TEST_F(RelayTest, SecondLegChangesLocallyForwardedDatagramOnlyByDelivering) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   for (const auto& [outcome, expected_disposition] :
        {std::pair{Outcome::delivered, Disposition::delivered},
         {Outcome::unknown, Disposition::forwarded},
@@ -153,7 +153,7 @@ TEST_F(RelayTest, SecondLegChangesLocallyForwardedDatagramOnlyByDelivering) {
 }
 
 TEST_F(RelayTest, SettlesCommandWithOutcomeOfSecondLeg) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   for (const auto& [outcome, expected_disposition] :
        {std::pair{Outcome::delivered, Disposition::delivered},
         {Outcome::unknown, Disposition::relayed},
@@ -170,14 +170,14 @@ TEST_F(RelayTest, SettlesCommandWithOutcomeOfSecondLeg) {
 }
 
 TEST_F(RelayTest, CommandWithoutOutcomeOfSecondLegBecomesUnknown) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   receive_message(kAlice, Command{kLeaseId});
   operator_relay.handle_tick(kStart + 3s);
   EXPECT_THAT(receiver.dispositions, ElementsAre(Disposition::unknown));
 }
 
 TEST_F(RelayTest, ReportsRefusalsOfBothLegsToOperator) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   robot_side.is_refusing = operator_side.is_refusing = true;
   receive_message(kAlice, Command{kLeaseId});
   receive_uplink(kRobot, "frame");
@@ -192,7 +192,7 @@ TEST_F(RelayTest, ReportsRefusalsOfBothLegsToOperator) {
 }
 
 TEST_F(RelayTest, CountsOverflowOfMailbox) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   for (std::size_t index = 0; index <= FakeBus::kCapacity; ++index) {
     handle_delivery(make_uplink_delivery());
   }

@@ -14,7 +14,7 @@ inline constexpr PeerId kBob{3};
 inline constexpr PeerId kSupervisor{4};
 inline constexpr PeerId kObserver{5};
 inline constexpr LeaseId kLeaseId{7};
-inline const LeaseStatus kGrantToAlice{
+inline const LeaseStatus kAliceHoldsLease{
     .lease_id = kLeaseId, .remaining_time = 3s, .operator_name = "alice"};
 
 inline LeaseRequest make_acquisition(LeaseId lease_id = kLeaseId) {
@@ -285,9 +285,9 @@ class RelayTest : public testing::Test {
     }
   }
 
-  void grant_lease_to_alice() {
+  void acquire_lease_for_alice() {
     receive_message(kAlice, make_acquisition());
-    receive_message(kRobot, kGrantToAlice);
+    receive_message(kRobot, kAliceHoldsLease);
   }
 
   FakeReceiver receiver;

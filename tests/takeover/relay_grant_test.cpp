@@ -26,7 +26,7 @@ class RelayGrantTest : public RelayTest {
   }
   void grant_lease_to_first_page() {
     receive_message(kFirstPage, make_acquisition());
-    receive_message(kRobot, kGrantToAlice);
+    receive_message(kRobot, kAliceHoldsLease);
   }
   [[nodiscard]] bool is_command_forwarded(PeerId peer) {
     receive_message(peer, Command{.lease_id = kLeaseId, .payload = to_payload("drive")});
@@ -66,7 +66,7 @@ TEST_F(RelayGrantTest, OtherKeysWithHoldersNameLearnNoLeaseIdAndDisturbNothing) 
   grant_lease_to_first_page();
   receive_message(kSecondPage, make_acquisition(LeaseId{8}));
   receive_message(kAlice, make_acquisition(LeaseId{9}));
-  receive_message(kRobot, kGrantToAlice);
+  receive_message(kRobot, kAliceHoldsLease);
   ASSERT_EQ(operator_side.sent.size(), 3);
   for (const SentDatagram& sent : operator_side.sent) {
     const auto status = sent.decode_relayed<LeaseStatus>();
@@ -98,7 +98,7 @@ TEST_F(RelayGrantTest, RenewalForOtherRobotsEndsActiveAndParkedSubscriptions) {
   grant_lease_to_first_page();
   renew_grant(PeerRole::operator_station, "r3");
   EXPECT_FALSE(is_uplink_forwarded());
-  receive_message(kRobot, kGrantToAlice);
+  receive_message(kRobot, kAliceHoldsLease);
   EXPECT_THAT(operator_side.sent, IsEmpty());
   handle_event({kOtherRobot, 1, Connected{}});
   run_workers();

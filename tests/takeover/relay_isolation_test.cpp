@@ -6,7 +6,7 @@ namespace mpdgram::takeover {
 namespace {
 
 TEST_F(RelayTest, ConnectionGetsNeitherCommandNorLeaseIdBeforeItsStatusNamesTheLeaseId) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   handle_event({kRobot, 2, Connected{}});
   for (const bool has_status_of_copy : {false, true}) {
     if (has_status_of_copy) {
@@ -38,7 +38,7 @@ TEST_F(RelayTest, DropsCommandsOfSupervisorForAnotherInstanceOrAgainstSupervisor
 }
 
 TEST_F(RelayTest, LimitsRequestsOfWaitingOperatorButNotThoseThatChangeLease) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   std::size_t forwarded_count = 0;
   for (int index = 0; index < 1000; ++index) {
     receive_message(kBob, make_acquisition(LeaseId{8}));
@@ -54,19 +54,19 @@ TEST_F(RelayTest, LimitsRequestsOfWaitingOperatorButNotThoseThatChangeLease) {
 TEST_F(RelayTest, LimitsLeaseChangesOfRobotAcrossItsConnections) {
   for (std::uint64_t index = 2; index < 1000; ++index) {
     handle_event({kRobot, index, Connected{}});
-    receive_message(kRobot, kGrantToAlice);
+    receive_message(kRobot, kAliceHoldsLease);
   }
   const auto is_change = [](const Event& event) {
     return std::holds_alternative<LeaseChange>(event.detail);
   };
   EXPECT_LE(std::ranges::count_if(host.events, is_change), 60);
   robot_side.now += 1s;
-  receive_message(kRobot, kGrantToAlice);
+  receive_message(kRobot, kAliceHoldsLease);
   EXPECT_EQ(robot_relay.get_lease_holder(kRobot), "alice");
 }
 
 TEST_F(RelayTest, KeepsNoBatchForFullOperatorLink) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   receive_slices({0, 1, 2});
   clear_records();
   operator_side.is_refusing = true;

@@ -63,8 +63,8 @@ TEST_F(ObserverTest, WorkerGetsOneMessageForAllOfItsObservers) {
 }
 
 TEST_F(ObserverTest, FullObserverLinkChangesNothingForDriver) {
-  grant_lease_to_alice();
-  start_observing(kGrantToAlice);
+  acquire_lease_for_alice();
+  start_observing(kAliceHoldsLease);
   operator_side.refusing_peer = kObserver;
   receive_uplink(kRobot, "frame");
   EXPECT_THAT(list_recipients(), ElementsAre(kAlice));
@@ -79,8 +79,8 @@ TEST_F(ObserverTest, FullObserverLinkChangesNothingForDriver) {
 }
 
 TEST_F(ObserverTest, ObserverDoesNotHideLossOnDriverLeg) {
-  grant_lease_to_alice();
-  start_observing(kGrantToAlice);
+  acquire_lease_for_alice();
+  start_observing(kAliceHoldsLease);
   operator_side.refusing_peer = kAlice;
   receive_uplink(kRobot, "frame");
   EXPECT_THAT(list_recipients(), ElementsAre(kObserver));
@@ -88,8 +88,8 @@ TEST_F(ObserverTest, ObserverDoesNotHideLossOnDriverLeg) {
 }
 
 TEST_F(ObserverTest, ObserversTakeAtMostHalfOfWorkerQueue) {
-  grant_lease_to_alice();
-  start_observing(kGrantToAlice);
+  acquire_lease_for_alice();
+  start_observing(kAliceHoldsLease);
   clear_records();
   for (std::size_t index = 0; index < FakeBus::kCapacity; ++index) {
     handle_delivery(make_uplink_delivery());
@@ -99,10 +99,10 @@ TEST_F(ObserverTest, ObserversTakeAtMostHalfOfWorkerQueue) {
 }
 
 TEST_F(ObserverTest, ObserverReadsCommandsWithoutTheirLeaseId) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   LeaseRequest request = make_observation();
   request.command_channels = {1};
-  start_observing(kGrantToAlice, request);
+  start_observing(kAliceHoldsLease, request);
   receive_message(kAlice, Command{kLeaseId, 0, {4}, to_payload("other")});
   EXPECT_THAT(operator_side.sent, IsEmpty());
   receive_message(kAlice, Command{kLeaseId, 1, {1}, to_payload("go")});
@@ -140,12 +140,12 @@ TEST_F(ObserverTest, ObservingSupervisorAnnouncesNoPreemption) {
 }
 
 TEST_F(ObserverTest, ObserversCauseOneReaderChangePerSecondAtDrivenRobot) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   robot_side.read_change_count = 0;
   for (std::uint32_t step = 0; step < 25; ++step) {
     LeaseRequest request = make_observation({2, static_cast<ChannelId>(3 + step % 2)});
     request.state.reader_version = step;
-    start_observing(kGrantToAlice, request);
+    start_observing(kAliceHoldsLease, request);
     advance_time(kTickInterval);
   }
   EXPECT_EQ(robot_side.read_change_count, 3);
@@ -161,8 +161,8 @@ TEST_F(ObserverTest, SecondObserverOfChannelGetsKeyframe) {
 }
 
 TEST_F(ObserverTest, ObserversSendNoRequestsToDrivenRobot) {
-  grant_lease_to_alice();
-  start_observing(kGrantToAlice);
+  acquire_lease_for_alice();
+  start_observing(kAliceHoldsLease);
   advance_time(kTickInterval);
   receive_message(kObserver, make_observation());
   EXPECT_THAT(robot_side.sent, IsEmpty());
@@ -172,7 +172,7 @@ TEST_F(ObserverTest, ObservedRobotYieldsToDrivenOneOnTheSameLeg) {
   handle_event({kOtherRobot, 1, Connected{}});
   receive_message(kAlice, make_observation({2}, "r2"));
   receive_message(kOtherRobot, LeaseStatus{});
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   clear_records();
   for (const PeerId robot : {kRobot, kOtherRobot}) {
     Delivery delivery = make_uplink_delivery();
@@ -189,8 +189,8 @@ TEST_F(ObserverTest, ObservedRobotYieldsToDrivenOneOnTheSameLeg) {
 
 TEST_F(ObserverTest, LeaseIdNeverCommandsSecondRobot) {
   handle_event({kOtherRobot, 1, Connected{}});
-  grant_lease_to_alice();
-  receive_message(kOtherRobot, kGrantToAlice);
+  acquire_lease_for_alice();
+  receive_message(kOtherRobot, kAliceHoldsLease);
   LeaseRequest request = make_renewal();
   request.name = "r2";
   receive_message(kAlice, request);
@@ -230,10 +230,10 @@ TEST_F(ObserverTest, RobotThatReturnsAtOnceRenewsParkedRequest) {
   EXPECT_EQ(operator_side.list_messages<RelayedMessage>().size(), 1);
 }
 
-TEST_F(ObserverTest, BatchThatIsCompleteAfterGrantAwaitsOutcomeOfHolder) {
+TEST_F(ObserverTest, BatchThatIsCompleteAfterAcquisitionAwaitsOutcomeOfHolder) {
   start_observing();
   receive_slices({0, 1});
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   receive_slices({2});
   const auto sent = std::ranges::find_if(
       operator_side.sent, [](const SentDatagram& datagram) { return datagram.options.token != 0; });

@@ -13,7 +13,7 @@ TEST_F(RelayTest, ForwardsRequestWithAuthenticatedOperatorName) {
 
 TEST_F(RelayTest, ForwardsLowerOfOperatorsLimitAndRateOfItsLeg) {
   ON_CALL(operator_side, get_send_rate).WillByDefault(testing::Return(SendRate{5000}));
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   for (const auto& [limit, expected_rate] :
        {std::pair{0U, 5000U}, {3000U, 3000U}, {9000U, 5000U}}) {
     LeaseRequest request = make_acquisition();
@@ -26,7 +26,7 @@ TEST_F(RelayTest, ForwardsLowerOfOperatorsLimitAndRateOfItsLeg) {
 }
 
 TEST_F(RelayTest, CommandKeepsItsDeadlineAndPriority) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   receive_message(kAlice, Command{kLeaseId, 0, {1}, to_payload("go")});
   const SentDatagram& sent = robot_side.sent.at(0);
   EXPECT_EQ(to_text(sent.decode_message<Command>().payload), "go");
@@ -37,13 +37,13 @@ TEST_F(RelayTest, CommandKeepsItsDeadlineAndPriority) {
 
 TEST_F(RelayTest, DropsCommandWithLeaseIdOfAnotherOperator) {
   receive_message(kBob, make_acquisition());
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   receive_message(kBob, Command{kLeaseId, 0, {1}, to_payload("go")});
   EXPECT_THAT(robot_side.sent, IsEmpty());
 }
 
 TEST_F(RelayTest, SeparatesNoticesFromLeaseMessages) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   robot_side.is_refusing = true;
   receive_message(kAlice, Command{kLeaseId});
   EXPECT_EQ(operator_side.sent.at(0).decode_message<RelayedLoss>().count, 1);
@@ -52,7 +52,7 @@ TEST_F(RelayTest, SeparatesNoticesFromLeaseMessages) {
 
 TEST_F(RelayTest, RelaysUplinkToHolderOnly) {
   receive_message(kBob, make_acquisition(LeaseId{8}));
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   receive_uplink(kRobot, "frame");
   ASSERT_EQ(operator_side.sent.size(), 1);
   EXPECT_EQ(operator_side.sent[0].peer, kAlice);
@@ -60,7 +60,7 @@ TEST_F(RelayTest, RelaysUplinkToHolderOnly) {
 }
 
 TEST_F(RelayTest, SkipsChannelsThatOperatorDoesNotRead) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   receive_uplink(kRobot, "frame", 3);
   EXPECT_THAT(operator_side.sent, IsEmpty());
   receive_uplink(kRobot, "frame", 2);
@@ -73,7 +73,7 @@ TEST_F(RelayTest, TellsRobotWhatApplicationsAndHolderRead) {
   robot_relay.handle_tick(kStart);
   receive_message(kAlice, make_acquisition());
   EXPECT_THAT(robot_side.read_channels, ElementsAre(5));
-  receive_message(kRobot, kGrantToAlice);
+  receive_message(kRobot, kAliceHoldsLease);
   EXPECT_THAT(robot_side.read_channels, ElementsAre(2, 5));
   robot_relay.handle_tick(kStart + 3s);
   EXPECT_THAT(robot_side.read_channels, ElementsAre(5));
@@ -81,7 +81,7 @@ TEST_F(RelayTest, TellsRobotWhatApplicationsAndHolderRead) {
 
 TEST_F(RelayTest, LeaseClosesAllButExemptChannels) {
   EXPECT_TRUE(robot_relay.is_channel_open(kRobot, 1));
-  LeaseStatus status = kGrantToAlice;
+  LeaseStatus status = kAliceHoldsLease;
   status.exempt_channels = {9};
   receive_message(kRobot, status);
   EXPECT_FALSE(robot_relay.is_channel_open(kRobot, 1));
@@ -89,7 +89,7 @@ TEST_F(RelayTest, LeaseClosesAllButExemptChannels) {
 }
 
 TEST_F(RelayTest, KeepsSubchannelsOfOneChannelApart) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   std::vector<int> subchannels;
   for (const std::uint16_t subchannel : {1, 2, 1}) {
     receive_message(kAlice, Command{.lease_id = kLeaseId, .header = {.subchannel = subchannel}});
@@ -100,7 +100,7 @@ TEST_F(RelayTest, KeepsSubchannelsOfOneChannelApart) {
 }
 
 TEST_F(RelayTest, OrdersCommandsByTheirOwnChannel) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   std::vector<int> subchannels{kControlSendOptions.subchannel};
   for (const ChannelId channel : {0, 1, 0}) {
     receive_message(kAlice, Command{kLeaseId, 0, {channel}});
@@ -110,7 +110,7 @@ TEST_F(RelayTest, OrdersCommandsByTheirOwnChannel) {
 }
 
 TEST_F(RelayTest, IgnoresOperatorMessagesFromRobot) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   receive_message(kOtherRobot, make_acquisition());
   ASSERT_THAT(robot_side.sent, ElementsAre(testing::Field(&SentDatagram::peer, kOtherRobot)));
   EXPECT_EQ(robot_side.sent[0].decode_message<GatewayAnswer>().progress,
@@ -120,21 +120,21 @@ TEST_F(RelayTest, IgnoresOperatorMessagesFromRobot) {
 }
 
 TEST_F(RelayTest, RobotCannotReachOperatorOfAnotherRobot) {
-  grant_lease_to_alice();
-  receive_message(kOtherRobot, kGrantToAlice);
+  acquire_lease_for_alice();
+  receive_message(kOtherRobot, kAliceHoldsLease);
   receive_uplink(kOtherRobot, "frame");
   EXPECT_THAT(operator_side.sent, IsEmpty());
 }
 
 TEST_F(RelayTest, RequestDoesNotApplyToNextConnectionOfOperator) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   handle_event({kAlice, 2, Connected{}});
   receive_uplink(kRobot, "frame");
   EXPECT_THAT(operator_side.sent, IsEmpty());
 }
 
 TEST_F(RelayTest, StopsRelayingWhenLeaseExpires) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   robot_relay.handle_tick(kStart + 3s);
   receive_uplink(kRobot, "frame");
   EXPECT_THAT(operator_side.sent, IsEmpty());
@@ -142,7 +142,7 @@ TEST_F(RelayTest, StopsRelayingWhenLeaseExpires) {
 }
 
 TEST_F(RelayTest, RelaysNothingOnNextConnectionWithSameKeyBeforeItsStatus) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   handle_event({kRobot, 2, Connected{}});
   receive_uplink(kRobot, "frame");
   EXPECT_THAT(operator_side.list_messages<RelayedDatagram>(), IsEmpty());
@@ -166,12 +166,12 @@ TEST_F(RelayTest, CommandsWaitForRobotWithStandbyConnection) {
   receive_message(kAlice, Command{kLeaseId});
   EXPECT_THAT(robot_side.sent, IsEmpty());
   handle_event({kRobot, 2, Connected{}});
-  receive_message(kRobot, kGrantToAlice);
+  receive_message(kRobot, kAliceHoldsLease);
   EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().lease_id, kLeaseId);
 }
 
 TEST_F(RelayTest, KeepsDownlinkOpenUntilOperatorHasSwitchedOrLeaseEnds) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   LeaseRequest request = make_acquisition();
   for (const bool is_command_route : {false, true}) {
     request.is_command_route = is_command_route;
@@ -184,7 +184,7 @@ TEST_F(RelayTest, KeepsDownlinkOpenUntilOperatorHasSwitchedOrLeaseEnds) {
 }
 
 TEST_F(RelayTest, EndsStreamOnceWhenRobotHasLeft) {
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   clear_records();
   receive_slices({0});
   robot_side.departed_robot = kRobot;
@@ -197,7 +197,7 @@ TEST_F(RelayTest, EndsStreamOnceWhenRobotHasLeft) {
 
 TEST_F(RelayTest, HidesLeaseIdOfHolderFromOtherOperators) {
   receive_message(kBob, make_acquisition(LeaseId{8}));
-  grant_lease_to_alice();
+  acquire_lease_for_alice();
   ASSERT_EQ(operator_side.sent.size(), 2);
   for (const SentDatagram& sent : operator_side.sent) {
     const auto status =
@@ -215,8 +215,8 @@ TEST_F(RelayTest, RoleOfKeyDecidesSupervisorFlag) {
   EXPECT_TRUE(robot_side.sent.at(0).decode_message<LeaseRequest>().is_supervisor);
 }
 
-TEST_F(RelayTest, ForwardsCommandOfSupervisorBeforeGrant) {
-  grant_lease_to_alice();
+TEST_F(RelayTest, ForwardsCommandOfSupervisorBeforeStatus) {
+  acquire_lease_for_alice();
   receive_message(kSupervisor, make_acquisition(LeaseId{8}));
   receive_message(kSupervisor, Command{LeaseId{8}});
   EXPECT_EQ(robot_side.sent.at(0).decode_message<Command>().lease_id, LeaseId{8});

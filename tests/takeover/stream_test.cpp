@@ -261,7 +261,7 @@ TEST_F(StreamTest, LargestIndicesOfAllSubstreamsDoNotWrap) {
   EXPECT_EQ(receiver.get_settled_count() / UINT16_MAX, kMaxStreamIndex);
 }
 
-TEST(RobotStreamTest, FollowsInstanceAndGrant) {
+TEST(RobotStreamTest, FollowsInstanceAndTerm) {
   std::vector<std::string> output;
   RobotStream stream{
       "r1",

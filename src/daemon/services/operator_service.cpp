@@ -146,7 +146,7 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
   SendResult send_batch(PeerId peer, Batch batch, const SendOptions& options) override {
     if (!has_one_robot_ && decode_token(options.token).kind == PortKind::udp) {
       // What an application has sent earlier may have been meant for the previous robot.
-      if (options.capture_time <= grant_time_) {
+      if (options.capture_time <= lease_start_time_) {
         return ports_.reject_without_lease(peer, batch);
       }
       peer = station_.get_driven_robot();
@@ -282,9 +282,9 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
       ports_.select_peer(has_lease ? event.peer : kOnlyPeer, has_lease ? event.epoch : Epoch{},
                          get_robot(event.peer).name);
       if (access.lease != AccessState::active) {
-        grant_time_ = kNever;
+        lease_start_time_ = kNever;
       } else if (previous_lease != AccessState::active) {
-        grant_time_ = io::read_host_time();
+        lease_start_time_ = io::read_host_time();
       }
     }
   }
@@ -309,7 +309,7 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
   EventHost host_{*this};
   std::unique_ptr<StreamEpochStore> epoch_store_;  ///< May be null.
   takeover::OperatorStation station_;
-  TimePoint grant_time_ = kNever;  ///< When the driven robot's lease became active, if it is.
+  TimePoint lease_start_time_ = kNever;  ///< When the driven robot's lease became active, if it is.
   Result<void> result_;
   bool is_stopping_ = false;
   bool is_closing_ = false;

@@ -9,7 +9,7 @@ namespace mpdgram::daemon {
 
 [[nodiscard]] Result<void> run_gateway(const GatewayServiceConfig& config);
 [[nodiscard]] Result<void> run_robot(const RobotServiceConfig& config);
-/// Also fails if the lease is not granted in time, or passes to another operator.
+/// Also fails if the lease is not acquired in time, or passes to another operator.
 [[nodiscard]] Result<void> run_operator(const OperatorServiceConfig& config);
 
 }  // namespace mpdgram::daemon

@@ -7,13 +7,13 @@ namespace {
 constexpr Duration kReleaseTimeout = std::chrono::seconds{1};
 
 /// `status` names another lease ID than the one that has held the lease.
-std::string describe_loss(const LeaseStatus& status, bool is_same_grant) {
+std::string describe_loss(const LeaseStatus& status, bool is_same_term) {
   if (status.operator_name.empty()) {
     return "has ended: the robot's daemon has restarted, and has no record of this takeover";
   }
   // A gateway withholds the lease ID if the lease has another name than it has for this operator.
-  if (is_same_grant) {
-    return fmt::format("was granted to {}, but a gateway has another name for this operator's key",
+  if (is_same_term) {
+    return fmt::format("is held by {}, but a gateway has another name for this operator's key",
                        status.operator_name);
   }
   return fmt::format("{} {}",
@@ -27,8 +27,8 @@ void LeaseClient::handle_status(TimePoint now, TimePoint send_time, const LeaseS
   if (is_holder()) {
     handle_tick(now, {});
   }
-  const decltype(grant_) grant{status.identity.instance, status.term, status.operator_name};
-  const bool is_same_grant = std::exchange(grant_, grant) == grant;
+  const decltype(term_) term{status.identity.instance, status.term, status.operator_name};
+  const bool is_same_term = std::exchange(term_, term) == term;
   if (is_ending()) {
     phase_ = is_own(status) ? phase_ : Phase::finished;
   } else if (is_own(status) && now < send_time + status.remaining_time) {
@@ -40,7 +40,7 @@ void LeaseClient::handle_status(TimePoint now, TimePoint send_time, const LeaseS
   } else if (!is_own(status) && !is_waiting()) {
     phase_ = Phase::finished;
     failure_ = fmt::format("the lease of {} {}", view_.get_robot_name(),
-                           describe_loss(status, is_same_grant));
+                           describe_loss(status, is_same_term));
   } else if (phase_ == Phase::holding) {
     phase_ = Phase::expired;
     timeout_ = kNever;

@@ -55,7 +55,7 @@ class LeaseClient {
   const LeaseView& view_;
   Phase phase_ = Phase::querying;
   /// The instance, the term and the operator of the latest status.
-  std::tuple<InstanceId, std::uint32_t, std::string> grant_;
+  std::tuple<InstanceId, std::uint32_t, std::string> term_;
   TimePoint timeout_;  ///< When the current phase ends without a status.
   std::string& failure_;
 };

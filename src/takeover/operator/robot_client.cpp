@@ -217,7 +217,7 @@ bool RobotClient::follow_robot(Link& link, TimePoint send_time, Epoch epoch,
 }
 
 void RobotClient::update_stream(TimePoint now, const LeaseStatus& status, bool is_own) {
-  // An operator that waits for another holder gets one gap for that time, after its grant.
+  // An operator that waits for another holder gets one gap for that time, once it holds.
   const bool is_reading = is_observing_ || is_own;
   const bool is_expected = is_reading || (has_waited_for_holder_ && find_takeover() != nullptr);
   if (!std::exchange(is_stream_expected_, is_expected) || is_reading || !is_expected) {
@@ -670,7 +670,7 @@ std::string RobotClient::describe_blocking_reason(TimePoint now) const {
   if (takeover == nullptr || takeover->lease.is_holder()) {
     return {};
   }
-  return get_holder_name().empty() ? "it has not granted the lease"
+  return get_holder_name().empty() ? "it has not confirmed the lease"
                                    : fmt::format("operator {} holds its lease", get_holder_name());
 }
 

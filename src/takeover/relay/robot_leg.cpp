@@ -404,7 +404,7 @@ const RobotLeg::Request* RobotLeg::find_holder_request() const {
 }
 
 /// The robot checks each command's lease ID, which no other operator is told. So commands need not
-/// wait for the status that confirms a supervisor's grant.
+/// wait for the status that confirms a supervisor's acquisition.
 bool RobotLeg::may_command(const Request& request) const {
   return &request == find_holder_request() || (request.action == LeaseAction::acquire &&
                                                request.is_supervisor && may_change_lease(request));

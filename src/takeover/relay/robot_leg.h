@@ -90,7 +90,7 @@ class RobotLeg {
   [[nodiscard]] bool awaits_status(const Request& request) const {
     return !proof_ && request.action >= LeaseAction::release;
   }
-  /// Returns true if the connected robot is the one that `request` is for, and could grant it.
+  /// Returns true if the connected robot is the one that `request` is for, and could accept it.
   [[nodiscard]] bool may_change_lease(const Request& request) const;
   /// Returns false if `message` only repeats an observer's subscription.
   bool store_request(const OperatorRequest& message);

@@ -23,7 +23,7 @@ void RobotStream::handle_status(TimePoint now, const LeaseStatus& status,
     command_channels_.reset();
   }
   uplink_.handle_progress(now, status.progress, expected_channels);
-  if (follow_grant(now, std::uint64_t{status.term} + 1)) {
+  if (follow_term(now, std::uint64_t{status.term} + 1)) {
     command_channels_ = expected_command_channels;
     commands_.handle_progress(now, status.command_progress, command_channels_);
   }
@@ -38,13 +38,13 @@ bool RobotStream::handle_datagram(TimePoint now, const Delivery& delivery,
   unwrapped.payload = datagram.payload;
   if (datagram.command_term == 0) {
     uplink_.insert_datagram(now, datagram.header, std::move(unwrapped));
-  } else if (follow_grant(now, datagram.command_term)) {
+  } else if (follow_term(now, datagram.command_term)) {
     commands_.insert_datagram(now, datagram.header, std::move(unwrapped));
   }
   return true;
 }
 
-bool RobotStream::follow_grant(TimePoint now, std::uint64_t command_term) {
+bool RobotStream::follow_term(TimePoint now, std::uint64_t command_term) {
   if (command_term > command_term_) {
     command_term_ = command_term;
     commands_.flush_datagrams(now);

@@ -34,8 +34,8 @@ class RobotStream {
   [[nodiscard]] std::optional<StreamId> get_id() const { return id_; }
 
  private:
-  /// Returns false if `command_term` is that of an earlier grant.
-  bool follow_grant(TimePoint now, std::uint64_t command_term);
+  /// Returns false if `command_term` is that of an earlier lease.
+  bool follow_term(TimePoint now, std::uint64_t command_term);
 
   std::string robot_name_;
   std::optional<StreamId> id_;
