@@ -38,9 +38,14 @@ Simulated: 120 robots, 12 of them driven, on six gateways that each need about 3
 The variants were compared on the same four seeds. Not measuring loss avoids the quarantine after brief dips, but only loss moves driven robots, so their commands suffer ([patch](patches/ingress-variants.patch)).
 With the last variant, the tower caused 30 moves instead of 13.
 
+On real daemons on a busy host, 48 robots had a `tbf` before one of three gateways for 20 s. At 60% of the need, the loss monitor emptied that gateway within 2 s, before and after (three runs each).
+At about 90%, no robot left before: 94, 94 and 97% of all datagrams arrived. Afterwards it was 95, 98 and 100%, and the first robot left after 14 s in one run. The runs had other stalls and different initial loads, so they show little.
+A model that tested the change with 18 robots found no gain. Another found that four robots leave within 2 s, and three not at all.
+
 ## What remains
 
 - With three gateways and a limit just below the need, the senders drain the queue so often that it seldom counts as lasting. Eight seeds had 93 to 100% from 6 s after the onset, against 89 to 99% before.
 - Where three gateways all have a queue, the seeds without a cascade lose up to 3 points to useless moves.
 - Nothing acts within the first 750 ms, so a failover's burst still delays the survivors' own robots.
 - Robots with one path are not counted.
+- After the 20 s, the balance refills a gateway that is still slow, and its robots leave again.

@@ -53,6 +53,19 @@ TEST(FleetRecoveryTest, GatewayWithIngressQueueShedsItsSurplusAndDoesNotRefill) 
   EXPECT_GE(ratio_sum / 2, 0.985);
 }
 
+TEST(FleetRecoveryTest, RobotsSoonLeaveGatewayWithShortIngressQueue) {
+  auto report = simulate_three_gateways(R"(
+    seed = 4
+    duration_s = 12
+    warmup_s = 9
+    gateway_workers = 4
+    event = [{at_s = 3, gateway = 0, ingress_pps = 2000}])");
+  const double ratio = report["on_time_ratio"];
+  ASSERT_GE(ratio, 0.8);
+  expect_known_issue("Robots leave a gateway with a short queue before it slowly", ratio >= 0.99,
+                     fmt::format("{:.3f} is on time from 6 s after the onset", ratio));
+}
+
 TEST(FleetRecoveryTest, GatewaysThatAllHaveIngressQueuesDoNotOverloadEachOther) {
   auto report = simulate_three_gateways(R"(
     seed = 4
