@@ -585,6 +585,20 @@ traffic = [{peer = "operator", rate_pps = 80, burst = 2, size_bytes = 800},
   EXPECT_EQ(report.get_number("/takeovers/accepted_and_lost"), 0);
 }
 
+// The frames take 12 ms of their 13 ms of slack, and one packet of a message takes 3 ms.
+TEST(OpenRelayIssueTest, FramesThatNeedAllOfTheirSlackPassMessages) {
+  const Report report = simulate_text(R"(duration_s = 10
+warmup_s = 3
+robots = 4
+path = [{name = "a", delay_ms = 34, rate_mbps = 4.1}]
+operator = [{name = "driver", robots = [0, 4], delay_ms = 34.5}]
+traffic = [{peer = "operator", priority = "high", rate_pps = 40, burst = 6, size_bytes = 900},
+           {peer = "operator", rate_pps = 1.55, size_bytes = 40000, lifetime_ms = 700}])");
+  const double lost_count = report.get_number("/takeovers/accepted_and_lost");
+  expect_known_issue("Messages make control with little slack late", lost_count == 0,
+                     fmt::format("{} datagrams were lost", lost_count));
+}
+
 TEST(PlannedMoveTest, KeepsUplinkMessageBesideShortDatagramsOfItsChannel) {
   const Report report = simulate_text(R"(duration_s = 9
 warmup_s = 3

@@ -206,5 +206,19 @@ TEST(RecoveryTest, FullRateReturnsWithinRoundTripsAfterDip) {
   EXPECT_GE(ratio, kPromisedRatio);
 }
 
+// The overloaded gateway has dropped the originals, so the late copies are new to it.
+TEST(OpenRecoveryIssueTest, RestartedRobotConnectsDespiteLatePacketsOfItsPredecessor) {
+  const Report report = simulate_parts({R"(duration_s = 7
+warmup_s = 5
+robots = 8
+path = [{name = "a", delay_ms = 25, replay_percent = 90, replay_ms = 20000}]
+traffic = [{rate_pps = 300, size_bytes = 200}]
+event = [{at_s = 1, until_s = 3, gateway = 0, capacity_pps = 100},
+         {at_s = 2.5, until_s = 4, robots = [0, 8], action = "kill"}])"});
+  expect_known_issue("Late packets of a crashed robot keep its successor out",
+                     report.get_on_time_ratio() >= kPromisedRatio,
+                     fmt::format("{} is on time", report.get_on_time_ratio()));
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator
