@@ -23,6 +23,9 @@ The figures are the wrong samples of [video-slices.md](video-slices.md).
 | Skip slices | 5.1% | Not built. They need GStreamer's parser of slice headers, or a second one |
 | **Pass on the received slices** | 8.5% | Chosen. The picture has the same flag, for at most 300 ms, and freezes if over half of the parts are lost |
 
+A later check gave Chromium 156 one rendered 720p drive at 1% loss in both forms: 10.2% of the samples were wrong with the received slices alone, and 1.6% with the plugin's slices.
+So the page misses the 3% that the plugin meets. Closing that needs libavcodec in a module, and a thread pool between the assembly and the page's queue.
+
 With 1% loss on both modems, Chromium's software decoder showed 100% of the frames in six runs, 9 to 14% of them with the flag. No hardware decoder was run, so the library asks for software when it conceals. It is off by default, as in the plugin, because the page must then mark the picture.
 
 ## Codecs

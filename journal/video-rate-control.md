@@ -120,3 +120,42 @@ What failed:
 - **A frame's slices leave a path as early as a message's fragments do** ([the patch](patches/frames-leave-paths-early.patch)). Modems froze 0.18% instead of 0.32%, and no seed of 20 exceeded 0.6% instead of five.
   But the rule resists the slower path also after a death: with heavy jitter, 92% of the next 500 ms was on time instead of 99.6%. Suspending it while a path is overdue gave 97%, and lost the whole gain.
 - We had guessed that the receiver's early give-up after 55 ms of silence caused those freezes. Without it they are the same. A lifetime of 180 ms halves them, so the frames are late after a handover.
+
+[Later tracing](video-freezes.md) removed most of the freezes on modems by other means.
+
+## Following the local queue
+
+With queue reports, the cameras still used only 2.6 of the AT&T pair's 7.8 Mbit/s. A log of the rule's terms showed three limits. The link's mean rate took 10 s and more to follow a rise. Chance stalls on both links
+started a plateau. And the spike penalty paid for dips that the local queue shows within 10 ms.
+
+So a link whose local queue was long in the last 10 s has its own rule, and all other paths keep theirs. The table is from [the newer model](video-freezes.md#method), with 4 seeds of the whole recording of 140 s. Differences under 0.3 points are noise.
+
+| Change, on the AT&T pair | Frozen, % | Mbit/s |
+| --- | --- | --- |
+| None | 3.6 | 2.5 |
+| Only: no plateau | 3.5 | 2.7 |
+| Only: a spike penalty of 5 instead of 25 | 4.5 | 2.9 |
+| That, and the rate falls with the link's backlog | 3.4 | 2.8 |
+| That, and no plateau | 3.7 | 3.1 |
+| That, and the current link rate instead of the mean | 3.8 | 3.4 |
+| The send queue's length instead of the backlog, with the penalty of 5 | 4.2 | 2.8 |
+
+As built, the penalty is 7, and the rate falls between 16 and 32 ms of backlog. These seeds, and the last pair of recordings, were not used for tuning. The seeds only select other parts of the same recordings.
+The second row includes the two changes for modems, which gave the AT&T pair up to 0.3 points.
+
+| Frozen %, Mbit/s | Verizon, T-Mobile | Verizon, AT&T | T-Mobile, AT&T | Two modems of 5 Mbit/s | Both paths behind 7 Mbit/s | Shapers |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seeds | 24 | 24 | 24 | 10 | 10 | 10 |
+| Before | 0.77, 8.7 | 4.4, 2.7 | 1.1, 7.3 | 0.48, 5.7 | 0, 5.2 | 0, 5.8 |
+| After | 0.57, 9.3 | 3.7, 3.5 | 1.1, 7.7 | 0.23, 6.1 | 0, 5.2 | 0.08, 5.9 |
+
+Real daemons and x264 gain less. On seeds 1 to 9, the T-Mobile pair went from 1.02% at 7.7 Mbit/s to 0.93% at 8.2, and the AT&T pair from 4.1% at 2.6 to 3.3% at 3.1.
+
+- Without queue reports, a penalty of 10 cost 0.7 points for 0.3 Mbit/s. That is why the rule needs a local queue.
+- A single camera's frames are themselves a backlog. From 12 ms, the rule cost it a fifth of its rate on narrow modems. From 16 ms it costs 7%, and the frozen time falls from 2.4 to 0.3%.
+- Skipping the plateau for 5 s after a long local queue cost 0.1 Mbit/s behind a shared bottleneck, because the first keyframes fill the modems. 300 ms costs nothing.
+- No gain: a penalty for outages, avoiding the path with more outages (worse by 0.8 points), a shorter queue budget (worse by 1.7 and more), a faster rise, and fewer or quicker retries in the sink.
+
+**The AT&T pair's goal of 2% is out of reach of any rate rule.** At a fixed 0.56 Mbit/s the same seeds freeze 3.3%, against 3.7% at 3.5 Mbit/s. Verizon's link stalls for 80 ms or more about every 8 s, and AT&T's is then often stalled too.
+The frames that are in the modem at that moment are late, and the next keyframe takes over 120 ms. Both links are entirely silent for only 0.25% of the time in such gaps, so a sender that knew the future would do far better.
+A lifetime of 180 ms gives 3.0%, and subtracting the operator's leg at admission 3.5%.

@@ -6,5 +6,7 @@ The robot's sinks saw a `ReadChannels` event, but not whose reader was new. Eigh
 **Fix.** The Reader Notice and the event name the channels with a new reader, and only their sinks make a keyframe: 1 in the same test. That also covers observers,
 and readers that leave, whose events cost every camera a keyframe too.
 
+**Test.** `OnlyNewReaderOfOwnChannelCausesKeyframe` fails if the sink answers every event, and `test_new_reader_of_driven_robot_is_announced_only_for_its_channel` if the event names all channels.
+
 A notice replaces an unacknowledged one, so each has a number. After a skipped number the robot counts all channels as new.
 A parity bit per channel would need no number, but two readers in one round trip would cancel each other. The two parity bits that existed had that problem, and are deleted.
