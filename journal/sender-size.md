@@ -93,7 +93,7 @@ Merging the 36 pairs of headers and sources would save several hundred lines, an
 ## A fourth attempt
 
 We read both directories again, this time for a smaller design with the same behaviour. **The goal is missed: they have 9,343 lines.** Refactoring deleted 14, with identical reports in 465 simulations,
-and moved none. [Padding for policers](policer-test-by-padding.md) added about 60, and other changes about 25.
+and moved none. [Padding for policers](policer-test-by-padding.md) added about 60, and other changes about 25. [Pacing at a proven rate](move-losses.md) then raised them to 9,501.
 
 | What we looked for | What we found |
 | --- | --- |
@@ -138,5 +138,6 @@ Later findings:
 - **Policed keyframes** were [no chance](policer-test-by-padding.md), and now have 0.9974 on 20 new seeds.
 - **The overhead of sparse commands is not the sender's.** When 80% of the robots lose a path, the gateways take that for [their own loss](lossy-gateways.md) and offer each driven robot a move, twice.
   Without those offers it is 4.85 instead of 5.29, and repeated zone surveys are another 0.15. Without the deaths, and with 400 robots, it is 4.43, against 4.53 in 0.4.0.
+- **The weak LTE recording** fell from 0.9456 to 0.9442, for a limit of 0.945, with the pacing at a proven rate. 40 new seeds have 0.9489 ± 0.0009 before and after it, and 0.9500 in 0.4.0.
 - **Driven control** has 38.0 ± 0.6 ms on 20 new seeds, and 0.4.0 has 38.7. The target's own seed moves between 39.4 and 41.5.
 - **Four cameras** have 66.1 ± 0.4 ms on 20 new seeds. Unrelated changes move the target's own seed between 68.2 and 70.6. Leaving a path at 3 ms of extra queue instead of 15 gave 71 against 67 (4 seeds), and at 25 ms, 66.3.
