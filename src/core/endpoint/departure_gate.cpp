@@ -9,9 +9,8 @@ using namespace std::chrono_literals;
 constexpr Duration kDrainMargin = 40ms;
 /// A queue of this length is short even if the round trip leaves no time.
 constexpr Duration kMinQueueBudget = 10ms;
-/// A batch that has stayed in the queue for this long, which no hold does, is paced below the
-/// link's rate. It shows that its size makes the queue long.
-constexpr Duration kSlowBatchTime = 30ms;
+/// A batch that has stayed in the queue for this long shows that its size makes the queue long.
+constexpr Duration kSlowBatchTime = 100ms;
 constexpr Duration kSlowBatchMemory = 5s;
 /// A periodic source's next long batch keeps the gate closed from the first time before it is due,
 /// which covers a switch, until the second time after.
@@ -83,7 +82,6 @@ void DepartureGate::update_state(TimePoint now) {
       })) {
     if (now > queued_batch_->time + kSlowBatchTime) {
       slow_batch_ = {now, queued_batch_->byte_count};
-      has_long_queue_ = true;
     }
     return;
   }
