@@ -36,6 +36,21 @@ TEST(LifetimeMixTest, LongLifetimeDoesNotKeepItsChannelBehindMessageOfAnother) {
   EXPECT_GE(report.get_on_time_ratio("short"), kPromisedRatio);
 }
 
+// The frames make the long lifetimes queue behind another batch of their channel.
+TEST(LifetimeMixTest, SecondLongLifetimeDoesNotKeepItsChannelBehindMessageOfAnother) {
+  const Report report = simulate_parts({R"(
+    duration_s = 10
+    warmup_s = 3
+    robots = 4
+    path = [{name = "a", delay_ms = 25, rate_mbps = 5}]
+    traffic = [{channel = 9, rate_pps = 1.9, size_bytes = 120000, lifetime_ms = 900},
+               {channel = 10, rate_pps = 11, size_bytes = 100, lifetime_ms = 1000},
+               {channel = 10, rate_pps = 11, size_bytes = 100, lifetime_ms = 2000},
+               {priority = "high", rate_pps = 192, burst = 24, size_bytes = 1000},
+               {name = "short", channel = 10, rate_pps = 40, size_bytes = 100}])"});
+  EXPECT_GE(report.get_on_time_ratio("short"), kPromisedRatio);
+}
+
 TEST(LifetimeMixTest, QueueOfMessageLeavesTimeForWholeFrame) {
   const Report report = simulate_parts({R"(
     duration_s = 15
