@@ -153,7 +153,7 @@ In runs that disturbed each other, no change gave 38,000 to 47,000/s, the first 
 39,000 to 52,000. Control alone still filled the core, so that little video was admitted. All changes together (9fda126) gave 85,000, 106,000 and 106,000/s on
 an idle machine, and b9a9d56 gave 74,000 to 111,000 in four runs. **Missed:** in the last series the goodput was 66, 72 and 91% of that with 400
 robots, against an aim of 75%. With 3,000 robots, five times the new capacity, control alone exceeds the core, and 67 to 86% of it is on time.
-That is the roofline of single datagrams on UDP channels. [Measurements](../docs/measurements.md#an-overloaded-gateway) has the current figures.
+That is the roofline of single datagrams on UDP channels. In release 0.3.0, one core had a goodput of 100,000 datagrams/s at 400,000 offered and 52,000 at 600,000, with 100% and 83% of the control traffic on time. The library had 158,000 and 99.95% at 600,000.
 
 The price is paid only under a limit: video waits up to 26 ms, and a failed path or gateway is noticed up to 200 ms later than before.
 Driven robots form no bursts, and their limits are too high to space their acknowledgements that far.

@@ -97,7 +97,7 @@ The other tests had a driven robot that sent 1,000 high-priority datagrams/s thr
 | That the other robots missed | 0 | 0, but 0.8 each in one run |
 | The p99 of relayed video, 8 robots at 30 Mbit/s | 4.4 to 4.7 | 4.4 to 4.6 |
 
-**The failover's row is 3 to 19 ms worse, and we do not know why.** The robots' release differs too. An earlier series on AMD had 9.6 to 10.0 against 9.2 to 15.0. On Intel with
+**The failover's row is 3 to 19 ms worse** ([traced later](shared-threads-limits.md#the-failover-at-peak)). The robots' release differs too. An earlier series on AMD had 9.6 to 10.0 against 9.2 to 15.0. On Intel with
 70 moving robots, it was 8.0 to 10.4 now, 8.9 to 9.8 with the same robots and the gateway of bf7cf5fe, and 9.7 to 15.7 in fbda4e4f. The stall of over 10 ms in both releases was not traced either.
 
 ### Where the time goes, and what stands in the way
