@@ -143,7 +143,7 @@ and a whole frame is complete at the same time either way. Its work is bounded: 
 
 ### What remains
 
-**The goal of 10,000 clean seeds is missed.** [move-losses.md](move-losses.md) has the causes that were fixed since, and the rest.
+[move-losses.md](move-losses.md) has the searches of 10,000 seeds, and the causes that were fixed since.
 
 If the last command through the old gateway was lost, those through the new one waited until 10 ms before their deadline: a gap of 140 to 158 ms in 4 of 180 moves at 2% loss, as a model that
 simulated zones found. The wait now ends with `Handover::switch_downlink`, after which the old connection delivers nothing, so no slow predecessor is given up. With 40 driven robots and 5% loss
@@ -157,7 +157,10 @@ A gateway's crash costs 40 driven robots the same as before, in 4 seeds: the lon
 A late outcome and a slowly returning lease, two more rows of release 0.4.0, were fixed before this work: see
 [bugs/N-expired-batch-waits-behind-sparse-ones.md](bugs/N-expired-batch-waits-behind-sparse-ones.md) and [bugs/A18-first-datagram-after-outage-waits.md](bugs/A18-first-datagram-after-outage-waits.md).
 
-`src/takeover` has 6,777 lines, against 6,489 in release 0.4.0 and a goal of no growth. Streams removed 1,000. Observers, parked requests, the daemon for many robots and link reports added more.
+**The goal of no growth is missed:** `src/takeover` has 6,942 lines, against 6,489 in release 0.4.0. Streams removed 1,000. Observers, parked requests, the daemon for many robots, link reports and about 350 lines of grants added more.
+`relay` and `operator` are 379 lines smaller than they were. `stream` (545) is new, and `lease` and the shared files grew by 287. A search for runs of three equal or like lines found only constants and declarations.
+One phase in place of `LeaseClient`'s six predicates saved 3 lines, and was dropped. By reading, all other simplifications together would save under 250: one receiver for an observer's two streams (60), and lease messages that sort first
+in place of a supervisor's repeated request (35), are the largest. Neither was built.
 
 **Tests that streams changed.** They delete those of deleted mechanisms: `successor_queue_test`, `deferred_batch_test`, `RelayReceiverTest`, `DeferredMessageTest`, and the `RelayTest`s of barriers,
 `RelayedGap`, withheld requests, placeholders and deferral. `stream_test.cpp` (12 tests) replaces their claims about order and gaps. **No unit test replaces the epoch cases of `RelayReceiverTest`**, which are now in
