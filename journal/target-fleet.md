@@ -194,3 +194,7 @@ So more machines did not help: there are more bad ones among them. The runs foun
 - **The violations were the runner's.** One and two generators fell 15 s behind and exited. Their robots had stopped in virtual time, but were recorded as killed only at the exit. A test that stops a generator had 10 such violations, and has none since the robots end at their own time.
   That also fits the earlier runs with generators that exited.
 - **Robots stayed at starved gateways,** which is why those on good machines missed 2%. See [ingress-queue.md](ingress-queue.md).
+
+## The last series
+
+7. What is the largest valid run on these machines, and does it meet the targets? Does the response to a queue in front of a gateway help at full size? We try 3,000 robots on 18 gateways, and then 12,000.
