@@ -1,5 +1,6 @@
 """An operator's takeover of a robot, through gateways with several workers."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -148,9 +149,12 @@ def test_takeover_survives_move_to_another_gateway(link, start_operator, signal_
 
 def test_command_expires_during_pause_of_any_daemon(link, start_operator):
     alice = start_operator("alice")
-    for index, daemon in enumerate([alice, link.robot, link.gateway]):
+    # If one gateway ran, the robot could move there, and then get the command in time.
+    for index, daemons in enumerate([[alice], [link.robot], link.gateways]):
         send_command(alice, link, b"fresh %d" % index)
-        with daemon.pause():
+        with contextlib.ExitStack() as pauses:
+            for daemon in daemons:
+                pauses.enter_context(daemon.pause())
             alice.console.send_datagram(b"stale", alice.command_address)
             time.sleep(0.16)
     send_command(alice, link, b"last")
