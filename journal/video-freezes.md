@@ -30,6 +30,18 @@ The benchmark, with real daemons and x264 on an idle machine, gave these figures
 | --- | --- | --- | --- |
 | Before | 0.63, 1.93 | 15 | 121 to 174 |
 | The first two changes | 0.26, 0.86 | 4 | 117 to 130 |
+| All three, with 16 runs at once instead of 11 | 0.29, 0.98 | 6 | 117 to 131 |
+
+So the third change showed no gain on modems, although the fuller machine may hide one. It did on [recorded LTE](video-rate-control.md#following-the-local-queue), where frames are small and stalls frequent.
+**One real run in five still exceeds 0.6%.** The review's script passed all four cases on seeds 1, 3, 41 and 42, and missed on modems with seeds 2 and 43:
+
+| Case | Frozen, %, on seeds 1, 2, 3, 41, 42 and 43 | Age p99, ms | Mbit/s |
+| --- | --- | --- | --- |
+| 0.5 and 1% loss | All 0 | 103 to 117 | 11.7 to 12.0 |
+| Modems | 0, **0.66**, 0.52, 0.18, 0, **0.73** | 119 to 130 | 11.3 to 11.7 |
+| Both paths behind 7 Mbit/s | All 0 | 116 to 127 | 4.8 to 4.9 |
+
+Two earlier runs of seed 3, on a host with a load average of up to 320, had ages of up to 2 s, and froze up to 10%.
 
 The third change treats concealment like decoding: every part was on time, the frame has the flag and its true age, and the alternative is an older picture. An exact frame still never leaves the source late.
 
@@ -57,3 +69,6 @@ We had guessed that the give-up after 55 ms of silence mattered, as before. It d
 ## The bound
 
 In the remaining freezes that we traced, the datagrams reached the gateway with less time than the operator's leg needs, mostly on the slower path. Only a shorter hold, a longer lifetime or `clock_error_ms` gives them more.
+Real daemons freeze twice as much as the model. We did not trace that remainder.
+
+We looked at four concealed pictures of a rendered drive with 30 handovers a minute, from the worst to the median PSNR. One had a ragged edge and a smeared strip at the bottom. In the others we saw no clear damage.

@@ -55,7 +55,7 @@ The review's script identifies a frame by its last slice, which the source may h
 | Both paths behind 7 Mbit/s | 0.71, 0, 0, 0 | 136, 117, 127, 119 | 4.7 to 4.9 |
 
 The third seed misses the goal of 0.6% on modems, also when repeated, and in the model. The model's mean is 0.3%, and one seed in five exceeds the goal.
-The project's benchmark, with a keyframe per second and on a busier host, froze 0.7 and 1.5% on modems. [Later changes](video-freezes.md) removed most of those freezes.
+The project's benchmark, with a keyframe per second and on a busier host, froze 0.7 and 1.5% on modems. [Later changes](video-freezes.md) halved the mean.
 
 We looked at four concealed pictures of a drive at 1% loss, among them the worst. A damaged keyframe has a blurred band of one or two macroblock rows, and another frame ragged edges against the sky.
 At the 90th worst of 600, we saw no damage.
