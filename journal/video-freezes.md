@@ -20,7 +20,7 @@ In the model, refusals and late keyframes caused almost no freeze. Nine in ten b
 | | None | 0.36 | 25 |
 | The hold awaited one planned confirmation. That cost 9 ms on average, and released two or three frames together, whose excess took the slower path | Any feedback on the fastest path ends it | 0.25 | 12 |
 | The gateway gave up on a stalled path 20 ms plus the operator's leg before a successor's deadline. It then dropped datagrams with 25 to 40 ms left | The margin is 10 ms | 0.13 with both | 7 |
-| A frame with most of its parts arrived with under 10 ms left. Its concealment ended after the deadline, so the source dropped it and all frames up to a keyframe | Concealment that starts on time may end 20 ms late | Not modelled | |
+| A frame with most of its parts arrived with under 10 ms left. Its concealment ended after the deadline, so the source dropped it and all frames up to a keyframe | Tried and rejected: concealment that starts on time may end 20 ms late | Not modelled | |
 
 On 200 further seeds, the first two changes gave 0.13% instead of 0.36%, and 7 such seeds instead of 51. The third cause began about half of 27 freezes in two real runs. The smaller margin had made it more frequent.
 
@@ -43,7 +43,8 @@ So the third change showed no gain on modems, although the fuller machine may hi
 
 Two earlier runs of seed 3, on a host with a load average of up to 320, had ages of up to 2 s, and froze up to 10%.
 
-The third change treats concealment like decoding: every part was on time, the frame has the flag and its true age, and the alternative is an older picture. An exact frame still never leaves the source late.
+**The third change is not in the product** ([patch](patches/late-concealment.patch)). It treated concealment like decoding: every part was on time, and the frame had the flag and its true age.
+But a frame could then leave the source 170 ms old, and "never late" would need an exception. That costs 0.3 to 0.5 points of frozen time on recorded LTE. The script's runs above include the change.
 
 ## Costs
 

@@ -8,6 +8,8 @@ namespace {
 
 /// For an access unit delimiter, which the encoder's limit of a slice's size does not count.
 constexpr std::size_t kSizeTolerance = 16;
+/// Replacing slices takes about 10 ms at 720p.
+constexpr Duration kConcealmentTime = std::chrono::milliseconds{20};
 
 void append_all(std::vector<std::byte>& output, Payload bytes) {
   output.insert(output.end(), bytes.begin(), bytes.end());

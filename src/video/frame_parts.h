@@ -11,8 +11,6 @@ namespace mpdgram::video {
 
 /// With its headers, such a slice fits one packet on a path with an MTU of 1,400 bytes.
 inline constexpr std::size_t kMaxSliceSize = 1200;
-/// The time that is allowed for replacing slices, which takes about 10 ms at 720p.
-inline constexpr Duration kConcealmentTime = std::chrono::milliseconds{20};
 
 /// Where an H.264 frame can be split.
 struct SliceLayout {
@@ -57,9 +55,8 @@ class FrameAssembler {
   [[nodiscard]] bool has_last_part() const {
     return !is_empty() && next_index_ == first_part_.part->count;
   }
-  /// These two require a part.
+  /// Requires a part.
   [[nodiscard]] std::uint64_t get_frame_number() const { return first_part_.frame_number; }
-  [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   /// Returns when finish_frame is due, unless another part comes first.
   [[nodiscard]] TimePoint get_timeout(bool conceals) const;
 

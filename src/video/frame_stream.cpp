@@ -46,11 +46,9 @@ std::optional<DecodableFrame> FrameStream::handle_datagram(const Datagram& datag
 }
 
 std::optional<DecodableFrame> FrameStream::finish_assembly() {
-  const auto frame =
-      assembler_.finish_frame(get_time() <= assembler_.get_deadline() ? concealer_ : nullptr);
+  const auto frame = assembler_.finish_frame(concealer_);
   const Duration remaining_lifetime = frame ? frame->deadline - get_time() : Duration::min();
-  // Like decoding, concealment that has started on time may end after the deadline.
-  if (remaining_lifetime < (frame && frame->is_concealed ? -kConcealmentTime : Duration::zero())) {
+  if (remaining_lifetime < Duration::zero()) {
     // The next frame shows whether this one was a reference, and then requests a keyframe.
     record_cause(StallCause::datagrams_lost);
     return std::nullopt;

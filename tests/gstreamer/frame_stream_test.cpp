@@ -47,21 +47,16 @@ class FrameStreamTest : public testing::Test, public FrameStream {
   std::uint64_t frame_number_ = 0;
 };
 
-TEST_F(FrameStreamTest, ConcealmentThatEndsAfterDeadlineReturnsFrameWithItsAge) {
-  concealment_duration = 10ms;
+TEST_F(FrameStreamTest, ConcealmentThatEndsOnTimeReturnsFrameWithItsAge) {
+  concealment_duration = 2ms;
   const auto frame = receive_partial_keyframe(6ms, 3ms);
   ASSERT_TRUE(frame);
   EXPECT_TRUE(frame->is_concealed);
-  EXPECT_EQ(frame->age_bound, 157ms);
+  EXPECT_EQ(frame->age_bound, 149ms);
 }
 
-TEST_F(FrameStreamTest, ConcealmentDoesNotStartAfterDeadline) {
-  concealment_duration = 1ms;
-  EXPECT_FALSE(receive_partial_keyframe(6ms, 7ms));
-}
-
-TEST_F(FrameStreamTest, ProcessThatStallsDuringConcealmentReturnsNoFrame) {
-  concealment_duration = 24ms;
+TEST_F(FrameStreamTest, ConcealmentThatEndsAfterDeadlineReturnsNoFrame) {
+  concealment_duration = 4ms;
   EXPECT_FALSE(receive_partial_keyframe(6ms, 3ms));
 }
 
