@@ -198,3 +198,49 @@ So more machines did not help: there are more bad ones among them. The runs foun
 ## The last series
 
 7. What is the largest valid run on these machines, and does it meet the targets? Does the response to a queue in front of a gateway help at full size? We try 3,000 robots on 18 gateways, and then 12,000.
+
+This is bacdd2db, on 72 machines of 6 cores and 135 of 4, with three generators on each of the latter. A short local `mpdgram load` on every machine selected 60 and 100 of them, and the first run then selected 18 and 36.
+Each gateway had 200 or 167 robots instead of the target's 333, because the tunnels have no room for a failover at that load. These are all eight runs. None had a violation, and no generator exited.
+
+| Run | Late packets, % | On time, % | Worst 1% of robots | Driven: commands; video | Their longest command gap: median; worst, ms | Survivors' control; takeovers in the worst 100 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3,000, no fault | 0.8, and two starved gateways | 99.09 | 85.2 | 99.7; 98.9 | 51; 365 | |
+| **3,000, zones (valid)** | 0.8 | 99.60 | 96.3 | 99.7; 99.7 | 87; 239 | 99.5; 95.3 |
+| 3,000, region | 1.5 | 99.09 | 91.9 | 99.5; 99.2 | 142; 296 | 97.5; 82.1 |
+| 3,000, all down for 5 s | 3.0 | 75.9 | 70.3 | 75.4; 75.0 | 5,339; 5,507 | |
+| 12,000, no fault | 2.9 | 98.62 | 83.4 | 99.3; 97.9 | 65; 1,220 | |
+| 12,000, zones | 3.1 | 97.04 | 73.6 | 98.3; 96.2 | 135; 5,485 | 96.1; 86.7 |
+| 12,000, region | 5.1 | 89.82 | 54.3 | 94.8; 81.7 | 321; 7,568 | 82.7; 24.6 |
+| 12,000, all down for 5 s | 4.5 | 75.1 | 64.4 | 74.5; 73.7 | 5,490; 7,409 | |
+
+In the valid run, 15 of 24 seconds were 99.9% on time, which is the path loss. Its worst driven robot misses the 200 ms, with 239.
+
+| Phase, ms | Limit: half; last | Robots | Half | 90% | 99% | Last | Why the last ones were last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A datagram's latency | 31; 93 | 3,000 (valid) | 35 | | 67 | 138 | Queues in the tunnels |
+| | | 12,000 | 38 | | 90 | 138 | The same |
+| A zone is killed | 191; 265 | 3,000 | 200 | 237 | 277 | 317 | Nine of the ten are parked, and send only every 100 ms |
+| | | 12,000 | 223 | 288 | 698 | 1,836 | All ten were on one machine, which lost 62% of its processor time |
+| A zone is cut off | 191; 265 | 3,000 | 203 | 247 | 287 | 322 | All ten are parked |
+| | | 12,000 | 228 | 317 | 416 | 687 | No common machine or gateway |
+| A region is cut off | 196; 341 | 3,000 | 222 | 281 | 341 | 465 | Nine are parked |
+| | | 12,000 | 302 | 595 | 1,214 | 7,843 | Five were on one machine, which lost 51% |
+| All gateways return | 121; 320 | 3,000 | 202 | 265 | 326 | 395 | All ten are parked |
+| | | 12,000 | 264 | 338 | 466 | 1,600 | All ten were on one machine, which lost 54% |
+
+| Cores of the median machine, 12,000 robots without a fault | Gateway, of 6 | Generators, of 4 |
+| --- | --- | --- |
+| Computing: the daemon, or the generators | 0.45 | 0.57 |
+| Their system calls | 0.44 | 0.34 |
+| The recording client | 0.13 | |
+| The tunnel's process | 0.64 | 0.41 |
+| Other work of the kernel, as the remainder | 1.5 | 0.7 |
+| Waiting for the disk | 0.02 | 0 |
+| Waiting for the hypervisor | 0.88 | 0.38 |
+| Idle, waiting for packets | 1.9 | 1.6 |
+
+A gateway received 54,000 packets per second and sent 28,000, for which the limit is 0.25 core. The daemon took 0.89, or 3.6 times that.
+
+So the typical failover is within 1.2 times the simulator's, except for the region at full size, and the tail belongs to starved machines. The first run was 98.6% on time where the third series had 94.5%,
+but other machines and more generators also differ, so this does not measure the response to a queue. Starved gateways still had 75 to 90%.
+**The targets of questions 2 and 3 remain unshown at 12,000 robots,** and need machines with reserved cores and real network interfaces.

@@ -150,7 +150,7 @@ The second row includes the two changes for modems, which gave the AT&T pair up 
 | After | 0.57, 9.3 | 3.7, 3.5 | 1.1, 7.7 | 0.23, 6.1 | 0, 5.2 | 0.08, 5.9 |
 
 Real daemons and x264 gain less. On seeds 1 to 9, the T-Mobile pair went from 1.02% at 7.7 Mbit/s to 0.93% at 8.2, and the AT&T pair from 4.1% at 2.6 to 3.3% at 3.1.
-With concealment that may end after the deadline, which we rejected, they have 0.66% at 8.2 and 2.8% at 3.2. **Both still miss their goals,** which are 0.6% at 8 and 2% at 3.5.
+With concealment that may end after the deadline, which we rejected, they have 0.66% at 8.2 and 2.8% at 3.2, with 0.7 and 1.1% of concealed frames, and a PSNR of 26.2 and 22.9 dB against 22.3 for SRT and 22.1 for RTP. **Both still miss their goals,** which are 0.6% at 8 and 2% at 3.5.
 
 - Without queue reports, a penalty of 10 cost 0.7 points for 0.3 Mbit/s. That is why the rule needs a local queue.
 - A single camera's frames are themselves a backlog. From 12 ms, the rule cost it a fifth of its rate on narrow modems. From 16 ms it costs 7%, and the frozen time falls from 2.4 to 0.3%.
