@@ -64,3 +64,41 @@ the recent speed work. Such a delay matters little to the real rule, which waits
 
 `test_x265_follows_a_higher_bit_rate_while_playing` failed once under stalls on busy cores. It needed 900 kbit/s, and in 16 traced runs x265 made 880 to 965 at the full rate of 1,500: its buffer keeps the initial 30 kbit,
 which bounds each frame. So the test passed only while the sink was exactly at its maximum. It still requires three times the initial rate, now at 60 frames/s and from 150 kbit/s, where the bound is twice that.
+
+## Races that stalls of the host cannot show
+
+CI then failed in `test_logs_resolve_the_commands_of_a_crashed_console`, which had passed both stall settings. A stall freezes all processes together, so it never changes which of two comes first.
+I wrote a throwaway `LD_PRELOAD` library that does, with these modes in varying combinations:
+
+| Mode | Effect |
+| --- | --- |
+| Fast host | Syncs return at once, and the tests poll every 1 to 20 ms instead of 20 |
+| Slow disk | Half of the processes wait up to 450 ms in each sync, and less in writes and renames |
+| Short delays | Each thread sleeps up to 60 ms after a wake-up or a send, about every 60 ms |
+| Long delays | The same up to 300 ms, about every 1.5 s |
+| Others | Delays around log lines, signals, thread starts and forks |
+
+Frequent short delays found the most. Most tests end within 2 s, so rare long ones seldom hit them. In every case the test was wrong, and the product was right:
+
+| Test | Cause | Failures before; after |
+| --- | --- | --- |
+| The crashed console | The kill came before the console's first commit, 250 ms after the connection, or after the last outcome was logged. The test now waits for the commit, and stops the console while the last command is read | 0 of 40 plain and 11 of 120 perturbed; 0 of 160 |
+| Hints for the operator's leg | 3 of the first 5 hints had to be true, and one delay causes several false ones. A sample of 20 still failed 11 of 24. Now each of 15 losses needs its hint, and the ratio is a real-time check | 19 of 24; 0 of 72 |
+| Byte counters against the kernel | nftables counts one header for a segmented send, so about ten batched datagrams put the product's right count above it. The modem now counts the split packets | 24 of 24 with forced batches; 0 of 24 |
+| Renewal with a new issuer | The console logs a reload before its workers apply it | 15 of 100; 0 of 150 |
+| UDP channel of an operator | A repeated datagram was still in flight at the takeover, and was rightly forwarded | Once, under TSan; 0 of 100 |
+| Commands during a pause | If the test was 300 ms late, the robot had moved to the other gateway, and the command arrived within 90 ms. Both gateways are now paused | Once; 0 of 100 |
+
+The first failure also showed a gap in the manual: a takeover that began after the last commit has no rows, so its commands count as `indeterminate`.
+
+Two hazards came from reading. Daemons send to the ephemeral ports of killed peers, for 44 port-seconds in one run of the suite, and the tests' UDP applications took such ports.
+The console's demo chose its gateways' ports by binding port 0. Both now use reserved ports.
+
+These failed only under perturbation on four overloaded cores, and are unchanged, because each states a limit that such a host does break:
+
+| Test | What happened |
+| --- | --- |
+| The alerts | `MpdgramOverloaded` fired in the rolling restart, in 3 of 3 perturbed runs with sanitizers. With ten copies at once, all failed |
+| Two cameras on a slow link | With short delays, the encoders did not regain their rate within 30 s in 3 runs. Without, 16 of 16 took under 4 s |
+| A gateway whose application does not read | A gateway's long delay turned the planned move into a failover |
+| The demo, and the benchmark of local clients | Timeouts of 30 s under ASan, and no delivery under TSan |
