@@ -87,6 +87,7 @@ Frequent short delays found the most. Most tests end within 2 s, so rare long on
 | Byte counters against the kernel | nftables counts one header for a segmented send, so about ten batched datagrams put the product's right count above it. The modem now counts the split packets | 24 of 24 with forced batches; 0 of 24 |
 | Renewal with a new issuer | The console logs a reload before its workers apply it | 15 of 100; 0 of 150 |
 | UDP channel of an operator | A repeated datagram was still in flight at the takeover, and was rightly forwarded | Once, under TSan; 0 of 100 |
+| A supervisor through restarts | A queued copy of an earlier payload counted as the new one, so the restarted robot never learned its application's address. The payload now names the process | 2 of 30; 0 of 40 |
 | Commands during a pause | If the test was 300 ms late, the robot had moved to the other gateway, and the command arrived within 90 ms. Both gateways are now paused | Once; 0 of 100 |
 
 The first failure also showed a gap in the manual: a takeover that began after the last commit has no rows, so its commands count as `indeterminate`.

@@ -111,6 +111,10 @@ class Link(namedtuple("Link", "client robot_address robot gateways server")):
         """Returns the address for replies once `payload` has arrived."""
         return send_until_received(self.client, self.robot_address, self.server, payload)
 
+    def announce_client(self):
+        """Tells a new robot process where `client` is. A copy from an earlier call cannot count."""
+        self.send_uplink(b"announcement to process %d" % self.robot.popen.pid)
+
     def send_downlink(self, reply_address, payload):
         send_until_received(self.server, reply_address, self.client, payload)
 

@@ -18,7 +18,7 @@ class Takeover:
                 operators_file.write(f"{name} {self.keys[name].public_key} supervisor\n")
         self.link = fleet.start_link(gateway_count, gateway_arguments, robot_arguments,
                                      robot_fields=robot_fields)
-        self.link.send_uplink(b"tells the robot where its application is")
+        self.link.announce_client()
 
     def start_operator(self, name, *arguments, robot_name="r1", fields=""):
         """Starts an operator with the application `console`, which sends to `command_address`."""

@@ -49,7 +49,7 @@ def test_supervisor_keeps_robot_through_restarts(fleet):
     for signal_number in (signal.SIGKILL, signal.SIGTERM):
         link.robot.stop(signal_number)
         link.robot.start()
-        link.send_uplink(b"tells the robot where its application is")
+        link.announce_client()
         send_command(sue, link, b"after %d" % signal_number)
 
     assert "bob" not in link.robot.read_log()

@@ -135,7 +135,7 @@ def test_takeover_survives_restart_under_another_host_name(fleet: Fleet) -> None
     link.robot.start()
 
     link.robot.wait_for_log("started with public key")
-    link.send_uplink(b"tells the robot where its application is")
+    link.announce_client()
     send_command(alice, link, b"after")
 
 
@@ -157,7 +157,7 @@ def test_takeover_survives_restart_in_a_new_container(fleet: Fleet) -> None:
         link.robot.command = [*unshare, "sh", "-ec", script, "sh", *command]
         link.robot.start()
         link.robot.wait_for_log("started with public key")
-        link.send_uplink(b"tells the robot where its application is")
+        link.announce_client()
 
     restart_robot(1)
     alice = takeover.start_operator("alice")
