@@ -18,10 +18,10 @@ The guess that the host causes the first was not confirmed: six busy loops on th
 `load_imbalance` counts a robot's packets and its operators' copies. It has the same factor of 1.3, and measures as long after the faults as before.
 A gateway may exceed it only if none of its undriven robots is small enough to help. For equal robots, it fails whenever the old rule did.
 
-| Measured | Greatest load over the mean |
+| Measured | Greatest load over the mean that a move could reduce |
 | --- | --- |
 | At the old time, six runs | 1.06 to 1.69, and up to 2.7 in the 20 s before |
-| **After a new phase of 31 s with constant drivers** | See the results below |
+| **After a new phase of 31 s with constant drivers**, five runs | 0.75 to 1.26 |
 
 Only a run with the timing checks has that phase, so CI's run is unchanged. The earlier "1.5 times the mean, by packets" had left out the copies.
 A gateway multiplies all of a robot's datagrams by its subscribers, lease messages too, so it overrates a sparse robot with many observers.
@@ -69,10 +69,25 @@ These were variants of the check, with fewer nodes and one kind of fault, or scr
 
 | Aim | Method | Result |
 | --- | --- | --- |
-| Planned moves of driven and observed robots | 93 moves in three runs, with a message of up to 256 KiB per second in each direction; one run with an MTU of 1,280 | No driver or observer lost a datagram near a move, and nothing was reordered. On legs of 50 ms and 4 Mbit/s, 1 to 4% of the datagrams, mostly in batches of over 10 kB, were accepted and late, near a move or not |
+| Planned moves of driven and observed robots | 124 moves in four runs, with a message of up to 256 KiB per second in each direction; one run with an MTU of 1,280 | Near a move, one datagram was refused and none that was accepted was lost, and nothing was reordered. On legs of 50 ms and 4 Mbit/s, up to 5% of the datagrams were accepted and missed, near a move or not, also at 4b634249. Batches there had up to 36 kB |
 | An overloaded observer | Three paths of 150 kbit/s, four robots on three gateways | Probes and their answers took the whole link, at 600 packets per second. Statuses stopped for up to 16 s, and 3 of 39 moves reset it. With `economy` for observers: 85 per second, 1.7 s, none of 24 |
 | A queue in front of a gateway | 1.5 Mbit/s for four robots; 0.8 for three | Four leave within 1.9 s. Three stay for 20 s, and the driven one is 1 to 7% on time. The gateway fills again after 20 s, and all leave again |
-| The published rate | A client that follows it, on six pairs of paths with steps, policers, a shaper, loss or a metered standby | 80% of the capacity within 4 to 8 s of a step. 98 to 100% on time in each 4 s, and 93% in the first behind policers |
-| Video in a page | Chromium, H.264 and VP8, with each frame's number in its pixels; kills, drains, pauses, switches and 0.7% loss | See the results below |
+| The published rate | A client that follows it, on six pairs of paths with steps, policers, a shaper, loss or a metered standby | About 80% of the capacity within 4 to 8 s of a step. 98 to 100% on time in each 4 s, and 93% in the first behind policers |
+| Video in a page | Chromium, H.264 and VP8, with each frame's number in its pixels; kills, drains, pauses, switches and 0.7% loss | Of 10,213 frames in three runs, none was late, out of order, or wrong without the mark. In two runs at a load average over 100, 49 seemed older than their `ageMs`. The script took its time before a file write; without that, none of 3,371 did |
 
 The general check also found a wrong answer, in a run with a new seed: after a switch, a gap notice of the previous robot had the new robot's name. It is fixed.
+
+## Results
+
+The final product code is that of bacdd2db. Four full runs, with observers, switches, preemptions, grants and a page, offered 2,117,516 datagrams under 944 faults. **None violated any of the 58 safety checks.**
+Each had three cores, which other work shared.
+
+| Seed | Load average | Builds | Mutations | The 21 timing checks |
+| --- | --- | --- | --- | --- |
+| 411 | 101 to 132 | One | All detected | All pass |
+| 412 | 95 to 101 | One | All detected | Three with a limit of 0 miss, by 1, 2 and 1 datagrams. Around the last three, latencies on paths of 15 ms reached 130 ms or more. The first was lost 26 ms into a move, without a known cause |
+| 413 | 95, then 25 | Two releases | Not applied | **Nine miss**, with 22 to 58% of the datagrams. An analysis and compilers ran on the same cores, and the applications paused for up to 80 ms. Misses were 0% from 115 s on, when the load had fallen |
+| 414 | 29 to 46 | Two releases | Not applied | All pass. It was run to tell the host from the mixed releases in seed 413 |
+
+CI's two commands passed 31 of 31 times, on seven builds from 4b634249 to the final one: 15 with two releases, 9 with stalls of 200 ms and 6 with stalls of 1,200 ms.
+That bounds the chance of a failure only to about 10% per run, at 95% confidence. The one failure of about 50 runs of any form was the gap notice above.
