@@ -78,7 +78,7 @@ I wrote a throwaway `LD_PRELOAD` library that does, with these modes in varying 
 | Long delays | The same up to 300 ms, about every 1.5 s |
 | Others | Delays around log lines, signals, thread starts and forks |
 
-Frequent short delays found the most. Most tests end within 2 s, so rare long ones seldom hit them. In every case the test was wrong, and the product was right:
+Frequent short delays found the most. Most tests end within 2 s, so rare long ones seldom hit them. In each of these cases the test was wrong, and the product was right:
 
 | Test | Cause | Failures before; after |
 | --- | --- | --- |
@@ -103,3 +103,9 @@ These failed only under perturbation on four overloaded cores, and are unchanged
 | Two cameras on a slow link | With short delays, the encoders did not regain their rate within 30 s in 3 runs. Without, 16 of 16 took under 4 s |
 | A gateway whose application does not read | A gateway's long delay turned the planned move into a failover |
 | The demo, and the benchmark of local clients | Timeouts of 30 s under ASan, and no delivery under TSan |
+
+One failure has no confirmed cause. With short delays, `test_ipv6_path_with_fixed_port_tries_new_address` once saw no packet from the new address in 30 s, and then passed 80 perturbed and 120 plain runs.
+I suspect the product. If a path with a fixed port turns silent just after the address appears, `PathBinder::check_untested_source` returns to the old address, perhaps before any packet has left.
+Once the path answers there, the new address counts as tested. Traffic continues on the old one.
+
+In all, 40 runs of the suite or of its short tests made about 29,800 executions, most of them perturbed and on four shared cores. The 680 C++ system tests passed once plain and 18 times perturbed.
