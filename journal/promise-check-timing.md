@@ -79,7 +79,7 @@ The general check also found a wrong answer, in a run with a new seed: after a s
 
 ## Results
 
-The final product code is that of bacdd2db. Four full runs, with observers, switches, preemptions, grants and a page, offered 2,117,516 datagrams under 944 faults. **None violated any of the 58 safety checks.**
+These runs used the product code of bacdd2db. Four full runs, with observers, switches, preemptions, grants and a page, offered 2,117,516 datagrams under 944 faults. **None violated any of the 58 safety checks.**
 Each had three cores, which other work shared.
 
 | Seed | Load average | Builds | Mutations | The 21 timing checks |
@@ -89,5 +89,5 @@ Each had three cores, which other work shared.
 | 413 | 95, then 25 | Two releases | Not applied | **Nine miss**, with 22 to 58% of the datagrams. An analysis and compilers ran on the same cores, and the applications paused for up to 80 ms. Misses were 0% from 115 s on, when the load had fallen |
 | 414 | 29 to 46 | Two releases | Not applied | All pass. It was run to tell the host from the mixed releases in seed 413 |
 
-CI's two commands passed 31 of 31 times, on seven builds from 4b634249 to the final one: 15 with two releases, 9 with stalls of 200 ms and 6 with stalls of 1,200 ms.
+CI's two commands passed 32 of 32 times, on seven builds from 4b634249 to the final one: 15 with two releases, 9 with stalls of 200 ms and 6 with stalls of 1,200 ms.
 That bounds the chance of a failure only to about 10% per run, at 95% confidence. The one failure of about 50 runs of any form was the gap notice above.
