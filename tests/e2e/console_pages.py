@@ -86,8 +86,13 @@ class Page(contextlib.AbstractContextManager):
                     for event in self.protocol.events_received():
                         if isinstance(event, Frame) and event.opcode == Opcode.BINARY:
                             self.handle_records(decode_records(bytes(event.data)))
-                    self.socket.sendall(b"".join(self.protocol.data_to_send()))
+                    self.flush_output()
         self.is_closed = True
+
+    def flush_output(self) -> None:
+        """Ignores a failed write, because the console's last frames can still be read after it."""
+        with contextlib.suppress(OSError):
+            self.socket.sendall(b"".join(self.protocol.data_to_send()))
 
     def handle_records(self, records: list[Record]) -> None:
         if records[0]["type"] == "clock":
@@ -109,10 +114,10 @@ class Page(contextlib.AbstractContextManager):
 
     def send_message(self, message: bytes) -> None:
         """Does nothing once the console has closed the connection."""
-        with self.lock, contextlib.suppress(OSError):
+        with self.lock:
             if self.protocol.state.name == "OPEN":
                 self.protocol.send_binary(message)
-                self.socket.sendall(b"".join(self.protocol.data_to_send()))
+                self.flush_output()
 
     def send_record(self, record_type: str, payload: bytes = b"", **members: Any) -> None:
         self.send_message(encode_record({"type": record_type, **members}, payload))
