@@ -109,3 +109,9 @@ I suspect the product. If a path with a fixed port turns silent just after the a
 Once the path answers there, the new address counts as tested. Traffic continues on the old one.
 
 In all, 40 runs of the suite or of its short tests made about 29,800 executions, most of them perturbed and on four shared cores. The 680 C++ system tests passed once plain and 18 times perturbed.
+
+## A close frame behind a reset
+
+`test_oversized_and_flooding_input_ends_only_that_page` failed once with ASan: the page never saw the close code 1009. The console closes such a connection with unread data, which resets it.
+The test's reader was still handling an earlier record, failed to write, and stopped before the close frame that its socket already had. It now reads on after a failed write.
+With a delay of 30 ms after each read, 8 of 24 runs failed before, and 0 of 48 afterwards.
