@@ -46,6 +46,9 @@ Two earlier runs of seed 3, on a host with a load average of up to 320, had ages
 **The third change is not in the product** ([patch](patches/late-concealment.patch)). It treated concealment like decoding: every part was on time, and the frame had the flag and its true age.
 But a frame could then leave the source 170 ms old, and "never late" would need an exception. That costs 0.3 to 0.5 points of frozen time on recorded LTE. The script's runs above include the change.
 
+The released code (ccda2d57) and 4b634249 then ran alternately, three times four new seeds each. With loss, both froze at most 0.2%.
+On modems, the three series froze 0.2, 0.3 and 0.9% against 0.4, 0.9 and 0.6%. In the released code's first and last series the host withheld processor time, and one run of each was overloaded. The last had up to 1.7% and 266 ms.
+
 ## Costs
 
 - After the death of the faster modem, the median of the video's longest gap is 86.5 ms instead of 84.2, and 98.83% of the run's video is on time instead of 98.87% (12 seeds of 48 robots).
