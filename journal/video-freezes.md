@@ -48,6 +48,7 @@ But a frame could then leave the source 170 ms old, and "never late" would need 
 
 The released code (ccda2d57) and 4b634249 then ran alternately, three times four new seeds each. With loss, both froze at most 0.2%.
 On modems, the three series froze 0.2, 0.3 and 0.9% against 0.4, 0.9 and 0.6%. In the released code's first and last series the host withheld processor time, and one run of each was overloaded. The last had up to 1.7% and 266 ms.
+On that code and an idle machine, the review's script passed seeds 1, 2 and 3, each run once. Modems froze 0, 0.38 and 0.34%, and the other cases not at all.
 
 ## Costs
 
