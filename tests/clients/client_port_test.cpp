@@ -163,6 +163,7 @@ class ChosenRobotsTest : public ClientPortTest, public DaemonControl {
   }
   Result<void> change_access(ipc::AccessAction action, std::string_view /*robot_name*/) override {
     actions.push_back(action);
+    send_counts.push_back(destinations.size());
     return {};
   }
 
@@ -206,6 +207,7 @@ class ChosenRobotsTest : public ClientPortTest, public DaemonControl {
                        state};
   std::vector<PeerId> destinations;
   std::vector<ipc::AccessAction> actions;
+  std::vector<std::size_t> send_counts;  ///< The size of `destinations` at each of `actions`.
 };
 
 TEST_F(ChosenRobotsTest, DefaultPeerChangesOnlyWhenApplicationPollsActiveLease) {
@@ -230,6 +232,28 @@ TEST_F(ChosenRobotsTest, LateRequestEndsAccessButStartsNone) {
   }
   exchange_messages();
   EXPECT_THAT(actions, testing::ElementsAre(release_lease, unobserve));
+}
+
+TEST_F(ChosenRobotsTest, LeaseChangesFollowEarlierSendsOfOtherClientAndKeepTheirOrder) {
+  using enum ipc::AccessAction;
+  auto [client_end, daemon_end] = ipc::create_link().value();
+  ipc::MessageStream other{std::move(client_end.socket)};
+  post_link(std::move(daemon_end));
+  report_lease(kFirst, AccessState::active);
+  poll_events();
+  // This makes the other client's socket the first readable one.
+  other.append_message<ipc::ClientMessage>(ipc::Subscription{});
+  other.flush_output();
+
+  const Payload stop;
+  EXPECT_FALSE(link.send_batch(kDefaultPeer, SendId{}, {&stop, 1}, {}));
+  other.append_message<ipc::ClientMessage>(ipc::AccessRequest{release_lease});
+  other.flush_output();
+  EXPECT_FALSE(link.request_control(ipc::AccessRequest{acquire_lease, "r2", kNever}, std::nullopt));
+  exchange_messages();
+
+  EXPECT_THAT(actions, testing::ElementsAre(release_lease, acquire_lease));
+  EXPECT_THAT(send_counts, testing::ElementsAre(1, 1));
 }
 
 TEST_F(ChosenRobotsTest, DetachmentEndsAccess) {

@@ -54,6 +54,54 @@ TEST_F(IngressTest, RefusalsForFullSocketAreReportedOnceAsSum) {
   EXPECT_THAT(read_texts(), ElementsAre(encode_refusal("would_block", 3, 3)));
 }
 
+TEST_F(IngressTest, PendingInputIncludesHeldBurstAndWholeSocket) {
+  config.listen = make_address("127.0.0.1", 5000);
+  open_channel();
+  const auto send_datagrams = [this](int count) {
+    for (int index = 0; index < count; ++index) {
+      network.send_to_daemon(kApplicationAddress, *config.listen, "command");
+    }
+  };
+  send_datagrams(2);
+  get_ports().handle_readable(0);
+  ASSERT_THAT(sent_texts, IsEmpty());
+  send_datagrams(300);
+  get_ports().offer_pending_input();
+  EXPECT_EQ(sent_texts.size(), 302);
+}
+
+TEST_F(IngressTest, RefusalAfterSwitchNamesRobotOfItsDatagram) {
+  config.has_header = true;
+  config.listen = make_address("127.0.0.1", 5000);
+  PortSet& ports = workers.emplace_back(*this, PortSet::Peers::selected).ports;
+  auto host = network.open_host();
+  workers.back().host = host.get();
+  ASSERT_TRUE(add_udp_port(ports, {&config, 1}, nullptr, std::move(host)));
+  const auto select_robot = [&](PeerId peer, std::string_view name) {
+    ports.select_peer(peer, 0, name);
+    ports.handle_event({peer, 0, AccessChange{}}, name);
+  };
+  select_robot(PeerId{1}, "r0");
+  send_request(*config.listen, "expires in the send queue");
+  refusal_reason = RefusalReason::too_large;
+  send_request(*config.listen, "is reported at once");
+  send_request(*config.listen, "is reported later");
+
+  select_robot(PeerId{2}, "r1");
+  OutcomeReport report{.count = 1, .outcome = Outcome::refused};
+  report.first_token = accepted_token;
+  ports.handle_event({PeerId{1}, 0, report}, "r0");
+  send_request(*config.listen, "is for the new robot");
+  run_for(1s);
+
+  const HeaderRecord last{
+      .type = RecordType::refused, .count = 1, .sequence = 3, .payload = to_payload("too_large")};
+  EXPECT_THAT(read_texts(),
+              ElementsAre(encode_refusal("too_large", 1, 1), encode_refusal("expired", 1, 1),
+                          encode_refusal("too_large", 1, 2),
+                          to_text(HeaderEncoder{}.encode_record(last, 0, "r1"))));
+}
+
 TEST_F(IngressTest, ReadLimitDoesNotSplitFrame) {
   config.listen = make_address("127.0.0.1", 5000);
   open_channel();

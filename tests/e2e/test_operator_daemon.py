@@ -157,6 +157,32 @@ def test_udp_channel_drops_what_was_sent_before_the_grant(fleet: Fleet, site: Si
     assert ("reset", "r1") in notices
 
 
+@pytest.mark.parametrize("ending", ["release", "signal"])
+def test_end_of_takeover_follows_what_a_udp_application_has_written(
+        fleet: Fleet, site: Site, clients: ClientGroup, ending: str) -> None:
+    joystick, address = fleet.open_application(), fleet.allocate_address()
+    console = site.start_operator("alice", "--timeout-s=60",
+                                  f"--channel=id=0,listen={address},lifetime_ms=2000")
+    operator = site.daemons["alice"]
+    site.acquire_lease(console, "r1")
+    robot = site.robots["r1"]
+
+    def is_driven() -> bool:
+        for _ in range(2):  # After such a burst, the daemon waits for the rest of each frame.
+            joystick.send_datagram(b"drive", address)
+        return b"drive" in robot.get_payloads()
+
+    clients.wait_until(is_driven, "r1 obeys")
+    joystick.send_datagram(b"stop", address)
+    if ending == "release":
+        console.client.release_lease()
+    assert operator.stop(signal.SIGINT) == 0
+
+    clients.wait_until(lambda: b"stop" in robot.get_payloads() or robot.get_events(mpdgram.Gap),
+                       "the robot has the stop or a gap")
+    assert "not_lease_holder" not in operator.read_log()
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
 def test_observer_reads_robots_and_commands_across_a_move(site: Site, clients: ClientGroup,
                                                           signal_number: int) -> None:

@@ -20,10 +20,8 @@ void NoticeQueue::add_notice(const Notice& notice) {
   };
   auto entry = std::ranges::find_if(entries_, [&](const Notice& queued) {
     return !is_state_change(record.type) && queued.record.type == record.type &&
-           queued.record.epoch == record.epoch &&
-           (record.type == RecordType::gap
-                ? queued.peer_name == notice.peer_name
-                : std::ranges::equal(queued.record.payload, record.payload));
+           queued.record.epoch == record.epoch && queued.peer_name == notice.peer_name &&
+           std::ranges::equal(queued.record.payload, record.payload);
   });
   if (entry != entries_.end()) {
     entry->record.count += record.count;

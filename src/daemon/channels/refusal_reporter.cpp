@@ -9,34 +9,39 @@ constexpr Duration kMessageInterval = 1s;
 
 }  // namespace
 
-void RefusalReporter::add_refusals(TimePoint now, std::string_view reason, std::uint64_t count) {
-  notice_.counts[reason] += count;
-  message_.counts[reason] += count;
+void RefusalReporter::add_refusals(TimePoint now, std::string_view peer_name,
+                                   std::string_view reason, std::uint64_t count) {
+  const Counts::key_type key{peer_name, reason};
+  notice_.counts[key] += count;
+  message_.counts[key] += count;
   write_reports(now);
 }
 
-void RefusalReporter::handle_report(TimePoint now, const OutcomeReport& report) {
+void RefusalReporter::handle_report(TimePoint now, const OutcomeReport& report,
+                                    std::string_view peer_name) {
   if (const PortToken token = decode_token(report.first_token);
       token.kind == PortKind::udp && token.sender == channel_) {
-    add_refusals(now, to_string(report.refusal_reason), report.count);
+    add_refusals(now, peer_name, to_string(report.refusal_reason), report.count);
   }
 }
 
 void RefusalReporter::write_reports(TimePoint now) {
-  for (const auto& [reason, count] : notice_.take_counts(now, kNoticeInterval)) {
-    egress_.write_notice({.type = RecordType::refused,
-                          .count = count,
-                          .sequence = total_counts_[reason] += count,
-                          .payload = std::as_bytes(std::span{reason})});
+  for (const auto& [key, count] : notice_.take_counts(now, kNoticeInterval)) {
+    const auto& [peer_name, reason] = key;
+    egress_.write_notice({{.type = RecordType::refused,
+                           .count = count,
+                           .sequence = total_counts_[reason] += count,
+                           .payload = std::as_bytes(std::span{reason})},
+                          peer_name});
   }
-  for (const auto& [reason, count] : message_.take_counts(now, kMessageInterval)) {
-    context_.worker.refusal_log.add_refusals(context_.peer_name, channel_, reason, count);
+  for (const auto& [key, count] : message_.take_counts(now, kMessageInterval)) {
+    context_.worker.refusal_log.add_refusals(key.first, channel_, key.second, count);
   }
   context_.worker.refusal_log.write_message(now);
 }
 
-std::map<std::string_view, std::uint64_t> RefusalReporter::PendingReport::take_counts(
-    TimePoint now, Duration interval) {
+RefusalReporter::Counts RefusalReporter::PendingReport::take_counts(TimePoint now,
+                                                                    Duration interval) {
   if (counts.empty() || now < due_time) {
     return {};
   }

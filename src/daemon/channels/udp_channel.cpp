@@ -193,20 +193,21 @@ void UdpChannel::offer_burst(TimePoint now) {
     if (result.error().reason == RefusalReason::would_block) {
       bursts_.handle_refusal();
     }
-    refusals_.add_refusals(now, to_string(result.error().reason), burst.batch.size());
+    refusals_.add_refusals(now, context_.peer_name, to_string(result.error().reason),
+                           burst.batch.size());
   }
 }
 
 void UdpChannel::drop_datagrams(TimePoint now, ChannelDropReason reason, std::uint64_t count) {
   context_.counters.count_drops(reason, count);
-  refusals_.add_refusals(now, to_string(reason), count);
+  refusals_.add_refusals(now, context_.peer_name, to_string(reason), count);
 }
 
-void UdpChannel::handle_event(TimePoint now, const Event& event) {
+void UdpChannel::handle_event(TimePoint now, const Event& event, std::string_view peer_name) {
   if (const auto* report = std::get_if<OutcomeReport>(&event.detail)) {
-    refusals_.handle_report(now, *report);
+    refusals_.handle_report(now, *report, peer_name);
   } else if (const auto record = make_header_record(event)) {
-    egress_.write_notice(*record);
+    egress_.write_notice({*record, std::string{peer_name}});
   }
 }
 

@@ -36,7 +36,7 @@ class UdpChannel {
   void read_datagrams(TimePoint now);
   /// Sends the first of get_bursts() to the peer, or reports its refusal.
   void offer_burst(TimePoint now);
-  void handle_event(TimePoint now, const Event& event);
+  void handle_event(TimePoint now, const Event& event, std::string_view peer_name);
   /// Writes the refusals that were held back. Call it at least once per second.
   void write_reports(TimePoint now);
 

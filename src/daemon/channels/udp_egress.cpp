@@ -197,9 +197,9 @@ void UdpEgress::handle_drop(const Delivery& delivery, ChannelDropReason reason) 
   }
 }
 
-void UdpEgress::write_notice(const HeaderRecord& record) {
+void UdpEgress::write_notice(const Notice& notice) {
   if (config_.has_header && monitor_) {
-    queue_notice({record, context_.peer_name});
+    queue_notice(notice);
     write_pending_notices();
   }
 }

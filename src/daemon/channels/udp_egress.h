@@ -71,7 +71,7 @@ class UdpEgress : public EgressHook {
   /// delivery, or the content of a DeliveryBatch.
   void write_deliveries(std::span<const Delivery> deliveries);
   /// Tells the application if the channel has a header. The payload must have static storage.
-  void write_notice(const HeaderRecord& record);
+  void write_notice(const Notice& notice);
   /// Empties the socket's error queue. Returns the number of ICMP errors of the destination.
   std::size_t read_errors();
   /// Returns false if no further call is needed. `has_all_receipts` is true if those that had

@@ -23,6 +23,8 @@ constexpr Duration kMaintenanceInterval = 500ms;
 constexpr Duration kTickInterval = 10ms;
 /// Bounds the time that the maintenance takes from the worker's traffic at once.
 constexpr Duration kSliceDuration = 500us;
+/// Enough calls of read_sockets for a full receive buffer. Only a flood reaches this limit.
+constexpr int kMaxDrainRoundCount = 32;
 
 /// The UDP channels of all peers of one worker.
 class UdpPort final : public ApplicationPort {
@@ -68,23 +70,7 @@ class UdpPort final : public ApplicationPort {
   void handle_readable() override {
     // Read first, so that everything that has arrived by `now` is handled before the timeouts.
     const TimePoint now = host_->get_time();
-    for (const std::uint64_t token : host_->poll_tokens()) {
-      if (token == ChannelHost::kTimerToken) {
-        timer_expiry_ = kNever;
-        continue;
-      }
-      if (token == ReceiptPort::kPollerToken) {
-        worker_.receipt_port.read_receipts();
-        continue;
-      }
-      const PeerChannels& peer = peers_.at(static_cast<PeerId>(token / kTokensPerPeer));
-      UdpChannel& channel = *peer.channels[token % kTokensPerPeer];
-      const bool was_empty = channel.get_bursts().is_empty();
-      channel.read_datagrams(now);
-      if (was_empty && !channel.get_bursts().is_empty()) {
-        ingress_channels_.push_back(&channel);
-      }
-    }
+    read_sockets(now);
     offer_bursts(now);
     if (now >= tick_time_) {
       handle_tick(now);
@@ -92,6 +78,13 @@ class UdpPort final : public ApplicationPort {
     if (now >= maintenance_time_) {
       maintain_channels(now);
     }
+    update_timer();
+  }
+
+  void offer_pending_input() override {
+    for (int count = 0; count < kMaxDrainRoundCount && read_sockets(host_->get_time()); ++count) {
+    }
+    offer_bursts(host_->get_time(), kNever);
     update_timer();
   }
 
@@ -141,14 +134,18 @@ class UdpPort final : public ApplicationPort {
   }
 
   void handle_event(const Event& event, std::string_view peer_name) override {
-    if (const auto* report = std::get_if<OutcomeReport>(&event.detail);
-        report != nullptr && report->outcome != Outcome::refused) {
+    const auto* const report = std::get_if<OutcomeReport>(&event.detail);
+    if (report != nullptr &&
+        (report->outcome != Outcome::refused || !peers_.contains(event.peer))) {
       return;
     }
     flush_batch();  // A notice must follow the earlier deliveries.
-    for (const auto& channel : find_or_add_peer(event.peer, peer_name).channels) {
+    // An outcome may name an earlier peer of these channels, so it does not rename them.
+    const PeerChannels& peer =
+        report != nullptr ? peers_.at(event.peer) : find_or_add_peer(event.peer, peer_name);
+    for (const auto& channel : peer.channels) {
       if (channel) {
-        channel->handle_event(host_->get_time(), event);
+        channel->handle_event(host_->get_time(), event, peer_name);
       }
     }
   }
@@ -180,6 +177,30 @@ class UdpPort final : public ApplicationPort {
     /// One for each of `configs_`. Null while its socket cannot be opened.
     absl::InlinedVector<std::unique_ptr<UdpChannel>, 4> channels;
   };
+
+  /// Reads a bounded amount from the readable sockets. Returns false if no channel's was readable.
+  bool read_sockets(TimePoint now) {
+    bool has_input = false;
+    for (const std::uint64_t token : host_->poll_tokens()) {
+      if (token == ChannelHost::kTimerToken) {
+        timer_expiry_ = kNever;
+        continue;
+      }
+      if (token == ReceiptPort::kPollerToken) {
+        worker_.receipt_port.read_receipts();
+        continue;
+      }
+      const PeerChannels& peer = peers_.at(static_cast<PeerId>(token / kTokensPerPeer));
+      UdpChannel& channel = *peer.channels[token % kTokensPerPeer];
+      const bool was_empty = channel.get_bursts().is_empty();
+      channel.read_datagrams(now);
+      has_input = true;
+      if (was_empty && !channel.get_bursts().is_empty()) {
+        ingress_channels_.push_back(&channel);
+      }
+    }
+    return has_input;
+  }
 
   /// Collects consecutive deliveries for one UdpEgress, so that they take one system call.
   void append_delivery(UdpEgress& egress, const Delivery& delivery) {

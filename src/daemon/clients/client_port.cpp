@@ -28,6 +28,8 @@ constexpr Duration kGatewayWriteInterval = std::chrono::milliseconds{2};
 /// (journal/shared-threads.md).
 constexpr Duration kRelaxedWriteInterval = std::chrono::milliseconds{8};
 constexpr std::size_t kFullBatchSize = std::size_t{64} << 10U;
+/// Enough reads for a client's full socket. Only a flood reaches this limit.
+constexpr int kMaxDrainReadCount = 32;
 
 class ClientPort final : public ApplicationPort {
  public:
@@ -63,12 +65,21 @@ class ClientPort final : public ApplicationPort {
       } else if (token == kPollToken) {
         timer_state_ = TimerState::expired;
       } else {
-        ClientSession& session = sessions_.at(token);
-        session.get_stream().read_messages<ipc::ClientMessage>(
-            [&](const auto& request) { handle_request(token, session, request); });
+        read_requests(token, sessions_.at(token));
       }
     }
     flush();
+  }
+
+  void offer_pending_input() override {
+    for (auto& [client, session] : sessions_) {
+      // The rest of such a client's requests follow the one that has caused this call.
+      const bool is_inside_request = std::ranges::count(reading_clients_, client) > 0;
+      for (int count = 0;
+           !is_inside_request && count < kMaxDrainReadCount && read_requests(client, session);
+           ++count) {
+      }
+    }
   }
 
   [[nodiscard]] ChannelSet get_read_channels(PeerId peer) const override {
@@ -291,6 +302,15 @@ class ClientPort final : public ApplicationPort {
     }
   }
 
+  /// Returns true if more requests may be waiting.
+  bool read_requests(ClientId client, ClientSession& session) {
+    reading_clients_.push_back(client);
+    const bool has_more = session.get_stream().read_messages<ipc::ClientMessage>(
+        [&](const auto& request) { handle_request(client, session, request); });
+    reading_clients_.pop_back();
+    return has_more;
+  }
+
   void handle_request(ClientId /*client*/, ClientSession& session,
                       const ipc::Subscription& subscription) {
     if (!session.set_subscription(subscription)) {
@@ -337,8 +357,23 @@ class ClientPort final : public ApplicationPort {
         request, session.has_peer(request.peer) ? allocate_rate(client, request) : SendRate{}});
   }
 
+  /// A change of the lease follows what any application has written before it. That input may have
+  /// further changes, which keep the order in which they were read.
   void handle_request(ClientId /*client*/, ClientSession& session,
                       const ipc::AccessRequest& request) {
+    if (request.action == ipc::AccessAction::observe ||
+        request.action == ipc::AccessAction::unobserve) {
+      change_access(session, request);
+      return;
+    }
+    lease_requests_.emplace_back(&session, &request);
+    ports_.offer_pending_input();
+    for (const auto& [requester, lease_request] : std::exchange(lease_requests_, {})) {
+      change_access(*requester, *lease_request);
+    }
+  }
+
+  void change_access(ClientSession& session, const ipc::AccessRequest& request) {
     const bool starts_access = request.action == ipc::AccessAction::acquire_lease ||
                                request.action == ipc::AccessAction::observe;
     write_result(session,
@@ -424,6 +459,9 @@ class ClientPort final : public ApplicationPort {
   ConnectionPositions start_positions_;
   mutable std::map<ClientId, ClientSession> sessions_;  ///< Mutable for the cache of `Routes`.
   ClientId latest_client_ = 0;
+  // Both are empty outside read_requests.
+  std::vector<ClientId> reading_clients_;
+  std::vector<std::pair<ClientSession*, const ipc::AccessRequest*>> lease_requests_;
 };
 
 }  // namespace

@@ -20,6 +20,9 @@ class ApplicationPort {
   /// The descriptor is readable while handle_readable has work.
   [[nodiscard]] virtual int get_descriptor() const = 0;
   virtual void handle_readable() = 0;
+  /// Sends or refuses everything that its applications have written so far. A port with a single
+  /// ordered input needs no such call.
+  virtual void offer_pending_input() {}
 
   /// Returns false if an application of this port cannot say which peer it means.
   [[nodiscard]] virtual bool names_peers() const { return true; }

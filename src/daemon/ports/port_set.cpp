@@ -11,6 +11,12 @@ Result<void> PortSet::add_port(std::unique_ptr<ApplicationPort> port) {
   });
 }
 
+void PortSet::offer_pending_input() {
+  for (const auto& port : ports_) {
+    port->offer_pending_input();
+  }
+}
+
 ChannelSet PortSet::get_read_channels(PeerId peer) const {
   ChannelSet channels;
   for (const auto& port : ports_) {
@@ -84,9 +90,11 @@ void PortSet::handle_event(Event event, std::string_view peer_name) {
   } else if (peer == selected_peer_ && std::holds_alternative<Reset>(event.detail)) {
     selected_epoch_ = 0;
   }
+  // The outcomes of a port's datagrams can follow the end of their peer's selection.
+  const bool is_outcome = std::holds_alternative<OutcomeReport>(event.detail);
   for (const auto& port : ports_) {
-    if (const auto port_peer = to_port_peer(*port, peer)) {
-      event.peer = *port_peer;
+    if (const auto port_peer = to_port_peer(*port, peer); port_peer || is_outcome) {
+      event.peer = port_peer.value_or(kOnlyPeer);
       port->handle_event(event, peer_name);
     }
   }

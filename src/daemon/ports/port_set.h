@@ -29,6 +29,9 @@ class PortSet {
 
   // Called by the service.
   void handle_readable(std::uint64_t token) { ports_[token]->handle_readable(); }
+  /// Must precede a release, a switch or a shutdown, which would otherwise overtake a datagram that
+  /// an application has written earlier. A port may call it from within handle_readable.
+  void offer_pending_input();
   [[nodiscard]] ChannelSet get_read_channels(PeerId peer) const;
   /// See ApplicationPort.
   [[nodiscard]] std::uint64_t get_reader_version() const;

@@ -166,6 +166,7 @@ bool GatewayService::sample_links() {
 }
 
 void GatewayService::close() {
+  ports_.offer_pending_input();
   gateway_->close();
   process_gateway();
 }

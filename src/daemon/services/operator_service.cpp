@@ -216,6 +216,7 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
   }
 
   void close() override {
+    ports_.offer_pending_input();
     is_stopping_ = true;
     station_.release_lease();
   }

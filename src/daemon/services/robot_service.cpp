@@ -112,6 +112,7 @@ class RobotService final : public Service, public PeerSender, public DaemonContr
   }
 
   void close() override {
+    ports_.offer_pending_input();
     lease_.start_shutdown();
     handle_readable(kRobotToken);
   }
