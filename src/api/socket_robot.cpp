@@ -192,7 +192,11 @@ Result<std::unique_ptr<Interface>> open_initiator(
   }
   std::optional<log::EpochStore> epoch_store;
   if (!gateway_store) {
-    gateway_store = std::make_shared<driver::GatewayStore>(config, operator_run != nullptr);
+    auto store = driver::GatewayStore::open(config, operator_run != nullptr);
+    if (!store) {
+      return tl::unexpected{store.error()};
+    }
+    gateway_store = std::move(*store);
     epoch_store.emplace(config.state_directory, std::chrono::system_clock::now(), disk_access);
   }
   auto random = std::make_unique<driver::SystemRandomSource>();

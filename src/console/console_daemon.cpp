@@ -20,9 +20,20 @@ std::vector<std::string> list_names(const std::vector<Peer>& robots) {
   return names;
 }
 
+/// Release 0.5.0 kept a gateway list in a directory of each worker, numbered from 0.
+Result<std::shared_ptr<driver::GatewayStore>> open_gateway_store(const RobotConfig& config) {
+  std::vector<std::filesystem::path> directories;
+  std::error_code error;
+  do {
+    directories.push_back(config.state_directory / fmt::format("worker-{}", directories.size()));
+  } while (exists(directories.back(), error));
+  return driver::GatewayStore::open(config, /*is_operator=*/true, directories);
+}
+
 class ConsoleDaemon final : public PageRegistry {
  public:
-  ConsoleDaemon(const ConsoleConfig& config, daemon::Supervisor supervisor)
+  ConsoleDaemon(const ConsoleConfig& config, daemon::Supervisor supervisor,
+                const driver::GatewayStore& gateways)
       : config_(config),
         issuers_(config.issuers),
         robots_(config.robots_path, {}, config.robots,
@@ -33,7 +44,7 @@ class ConsoleDaemon final : public PageRegistry {
         supervisor_(std::move(supervisor)) {
     slots_.create_directories();
     while (services_.size() < config.worker_count) {
-      add_service();
+      add_service(gateways);
     }
   }
 
@@ -84,17 +95,10 @@ class ConsoleDaemon final : public PageRegistry {
     }
   }
 
-  void add_service() {
-    RobotConfig endpoint = config_.station.endpoint;
-    endpoint.state_directory /= fmt::format("worker-{}", services_.size());
-    std::error_code error;  // The store reports it.
-    create_directory(endpoint.state_directory, error);
+  void add_service(const driver::GatewayStore& gateways) {
     daemon::Worker& worker = supervisor_.get_worker(services_.size());
     auto service = std::make_unique<ConsoleService>(
-        PageContext{config_, std::make_shared<driver::GatewayStore>(endpoint, true), rules_},
-        worker.get_poller(), [this](const membership::SignedList& list) {
-          post_to_services([list](ConsoleService& other) { other.offer_gateway_list(list); });
-        });
+        PageContext{config_, gateways.make_replica(), rules_}, worker.get_poller());
     services_.push_back(service.get());
     worker.set_service(std::move(service));
   }
@@ -140,12 +144,13 @@ class ConsoleDaemon final : public PageRegistry {
 Result<void> run_console(const ConsoleConfig& config) {
   const auto lock = log::lock_state_directory(config.station.endpoint.state_directory);
   auto supervisor = daemon::Supervisor::open(daemon::DaemonRole::console, config.worker_count);
-  return check_all(lock, supervisor).and_then([&] {
+  const auto gateways = open_gateway_store(config.station.endpoint);
+  return check_all(lock, supervisor, gateways).and_then([&] {
     // A log applies the retention itself, but only while a page uses its slot.
     const std::jthread retention_thread = io::start_background_thread([&config] {
       daemon::delete_expired_segments(config.station.endpoint, kSlotDirectoryPrefix);
     });
-    return ConsoleDaemon{config, std::move(*supervisor)}.run_workers();
+    return ConsoleDaemon{config, std::move(*supervisor), **gateways}.run_workers();
   });
 }
 

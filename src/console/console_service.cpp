@@ -9,10 +9,9 @@ CloseNotice make_stop_notice() { return {CloseCode::stopping, "the console is st
 
 }  // namespace
 
-ConsoleService::ConsoleService(PageContext context, io::Poller& poller, ListPublisher publish_list)
+ConsoleService::ConsoleService(PageContext context, io::Poller& poller)
     : context_(std::move(context)),
       poller_(poller),
-      publish_list_(std::move(publish_list)),
       destroyer_(io::start_background_thread(
           std::bind_front(&ConsoleService::destroy_closed_pages, this))) {}
 
@@ -31,26 +30,8 @@ void ConsoleService::add_page(const AdmittedPage& admission) {
   }
 }
 
-void ConsoleService::offer_gateway_list(const membership::SignedList& list) {
-  if (membership::Membership& gateways = *context_.gateways->get_membership();
-      gateways.needs_list(list.id) &&
-      gateways.handle_list({.address = "another worker"}, list.bytes)) {
-    published_list_id_ = list.id;
-  }
-}
-
-void ConsoleService::publish_gateway_list() {
-  const membership::Membership& gateways = *context_.gateways->get_membership();
-  if (std::exchange(published_list_id_, gateways.get_list_id()) != gateways.get_list_id()) {
-    if (const auto list = membership::parse_saved_state(gateways.format_text()).list) {
-      publish_list_(*list);
-    }
-  }
-}
-
 void ConsoleService::handle_tick(TimePoint now) {
   context_.gateways->save_changes();
-  publish_gateway_list();
   for (auto entry = pages_.begin(); entry != pages_.end();) {
     Page& page = *entry->second;
     page.handle_tick(now);

@@ -10,14 +10,10 @@ namespace mpdgram::console {
 /// The pages of one worker.
 class ConsoleService final : public daemon::Service {
  public:
-  using ListPublisher = std::function<void(const membership::SignedList&)>;
-
-  /// `poller` must outlive the service. `publish_list` gets each gateway list that the pages learn,
-  /// for the workers that have no page to learn it from.
-  ConsoleService(PageContext context, io::Poller& poller, ListPublisher publish_list);
+  /// `poller` must outlive the service.
+  ConsoleService(PageContext context, io::Poller& poller);
 
   void add_page(const AdmittedPage& admission);
-  void offer_gateway_list(const membership::SignedList& list);
   void set_rules(std::shared_ptr<const AccessRules> rules) { context_.rules = std::move(rules); }
 
   void handle_readable(std::uint64_t token) override { pages_.at(token)->handle_readable(); }
@@ -27,13 +23,10 @@ class ConsoleService final : public daemon::Service {
   [[nodiscard]] bool is_closed() const override { return is_stopping_ && pages_.empty(); }
 
  private:
-  void publish_gateway_list();
   void destroy_closed_pages(const std::stop_token& stop_token);
 
   PageContext context_;
   io::Poller& poller_;
-  ListPublisher publish_list_;
-  wire::GatewayListId published_list_id_;
   std::map<std::uint64_t, std::unique_ptr<Page>> pages_;  ///< By their tokens.
   std::uint64_t next_token_ = 0;
   daemon::Snapshot closed_totals_;

@@ -1,6 +1,7 @@
 mpdgram_add_test(api
   SOURCES epoch_history_test.cpp gateway_store_test.cpp loopback_test.cpp open_test.cpp
-          path_discovery_test.cpp thread_link_test.cpp worker_sockets_test.cpp
+          path_discovery_test.cpp revocation_search_test.cpp
+          thread_link_test.cpp worker_sockets_test.cpp
   DEPENDS mpdgram_api mpdgram_process)
 
 mpdgram_add_test(gateway_learning SOURCES membership_test.cpp DEPENDS mpdgram_api mpdgram_process)

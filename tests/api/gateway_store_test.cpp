@@ -35,7 +35,7 @@ class GatewayStoreTest : public testing::TestWithParam<bool> {
     config.gateways = make_gateways(configured_numbers);
     config.state_directory = directory.get_path();
     config.authorities = {membership::get_authority_key(authority_number)};
-    return GatewayStore{config, is_operator()};
+    return *GatewayStore::open(config, is_operator()).value();
   }
   [[nodiscard]] bool keeps_list(const Numbers& configured_numbers) const {
     return open_store(configured_numbers).get_membership()->get_list_version() == 2;
@@ -114,6 +114,40 @@ TEST_P(GatewayStoreTest, IntactFileTakesPrecedenceOverDamagedFileOfAnotherFleet)
   EXPECT_EQ(get_state({8}, 9), MembershipState::member);
 }
 
+TEST_P(GatewayStoreTest, RevocationOfAuthorityAppliesToEveryFile) {
+  RobotConfig config;
+  config.state_directory = directory.get_path();
+  config.authorities = membership::get_test_fleet().authorities;
+  const auto offer_list = [&](unsigned configured_number, const membership::SignedList& list) {
+    config.gateways = make_gateways({configured_number});
+    const auto store = GatewayStore::open(config, is_operator()).value();
+    store->get_membership()->handle_list(make_gateway(0), list.bytes);
+    store->save_changes();
+    return store->get_membership()->get_membership_state(make_gateway(7));
+  };
+  const auto thief_list = membership::sign_test_list(membership::make_list(99, {make_gateway(7)}));
+  ASSERT_EQ(offer_list(8, thief_list), MembershipState::member);
+  auto list = membership::make_list(3, {make_gateway(0)});
+  list.revoked_authority = membership::get_authority_key(0);
+  offer_list(0, membership::sign_test_list(list, 1));
+  EXPECT_EQ(offer_list(9, thief_list), MembershipState::retired);
+  EXPECT_EQ(offer_list(8, thief_list), MembershipState::retired);
+}
+
+TEST_P(GatewayStoreTest, FileOfFormerDirectoryAppliesAndIsSavedInStateDirectory) {
+  const TemporaryDirectory state_directory;
+  RobotConfig config;
+  config.gateways = make_gateways({0, 1});
+  config.state_directory = state_directory.get_path();
+  config.authorities = {membership::get_authority_key(0)};
+  GatewayStore::open(config, is_operator(), std::array{directory.get_path()})
+      .value()
+      ->save_changes();
+  const auto membership = GatewayStore::open(config, is_operator()).value()->get_membership();
+  EXPECT_EQ(membership->get_list_version(), 2U);
+  EXPECT_TRUE(membership->get_directory().get_retired_keys().contains(make_gateway(3).public_key));
+}
+
 INSTANTIATE_TEST_SUITE_P(RobotAndOperator, GatewayStoreTest, testing::Bool());
 
 /// An operator has one file for each set of configured keys.
@@ -129,6 +163,8 @@ TEST_P(OperatorStoreTest, FilesOfRelease4KeepTheirRevocationsOfEachOthersKeys) {
   EXPECT_EQ(get_state({8}, 3), MembershipState::member);
   EXPECT_EQ(get_state({8}, 8), MembershipState::member);
   learn_list({8}, 1, {2, 8});
+  EXPECT_EQ(get_state({8}, 2), MembershipState::retired);
+  learn_list({8}, 6, {2, 8});
   EXPECT_EQ(get_state({8}, 2), MembershipState::member);
 }
 

@@ -5,7 +5,6 @@
 #include <gmock/gmock.h>
 
 #include "core/membership/gateway_groups.h"
-#include "known_issues/expected_failure.h"
 #include "membership/test_gateways.h"
 
 namespace mpdgram::membership {
@@ -201,8 +200,63 @@ TEST_F(MembershipTest, GatewayAcceptsRevocationOfAuthorityThatItNoLongerHas) {
   const FleetIdentity fleet{{get_authority_key(1)}};
   const SignedList signed_list = sign_test_list(list, 1);
   ASSERT_TRUE(fleet.check_list(signed_list));
-  expect_known_issue("A gateway needs a revoked authority in its settings",
-                     fleet.check_successor(signed_list, {}).has_value(), "the list is refused");
+  EXPECT_TRUE(fleet.check_successor(signed_list, {}));
+}
+
+TEST_F(MembershipTest, OlderListDoesNotEndRevocationOfUnsignedOrDamagedFile) {
+  publish_list(8, {0}, {1});
+  std::string damaged_text = membership.format_text();
+  damaged_text[damaged_text.size() - 20] ^= 1;
+  for (const std::string& text : {make_saved_text("version 8\nG0\nretired K1\n"),
+                                  make_saved_text("version 8\nG0\nrevoked K1\n"), damaged_text}) {
+    load_text(text);
+    EXPECT_TRUE(publish_list(6, {0, 1}));
+    EXPECT_THAT(take_notice(), HasSubstr("stays revoked until a list with a version above 8"));
+    restart_robot();
+    EXPECT_TRUE(publish_list(7, {0, 1}));
+    EXPECT_THAT(list_states(2), ElementsAre(member, retired));
+    EXPECT_TRUE(publish_list(9, {0, 1}));
+    EXPECT_THAT(list_states(2), ElementsAre(member, member));
+  }
+}
+
+TEST_F(MembershipTest, RemovalOfSignerFromSettingsDoesNotLetOlderListEndRevocation) {
+  publish_list(make_list(8, {make_gateway(0)}, {make_gateway(1)}), 1);
+  restart_robot({{get_authority_key(0)}});
+  publish_list(7, {0, 1});
+  EXPECT_THAT(list_states(2), ElementsAre(member, retired));
+}
+
+TEST_F(MembershipTest, RevocationOfAuthorityOutlastsSettingsAndDamage) {
+  GatewayList list = make_list(2, {make_gateway(0)});
+  list.revoked_authority = get_authority_key(0);
+  ASSERT_TRUE(publish_list(list, 1));
+  const std::string text = membership.format_text();
+  for (const FleetIdentity& fleet : {FleetIdentity{{get_authority_key(0)}},
+                                     FleetIdentity{{get_authority_key(1), get_authority_key(0)}}}) {
+    load_text(text, fleet);
+    EXPECT_FALSE(publish_list(1000, {3}));
+    EXPECT_THAT(take_notice(), HasSubstr("which an earlier list has revoked"));
+  }
+  EXPECT_TRUE(publish_list(make_list(3, {make_gateway(0)}), 1));
+  for (std::size_t index = 0; index < text.size(); index += 5) {
+    std::string damaged_text = text;
+    damaged_text[index] ^= 1;
+    load_text(damaged_text);
+    EXPECT_FALSE(publish_list(1000, {3})) << index;
+  }
+}
+
+TEST_F(MembershipTest, LaterRevocationsDoNotDisplaceThatOfKnownGateway) {
+  publish_list(1, {0, 2});
+  publish_list(2, {0}, {1, 2});
+  for (unsigned version = 3; version < 8; ++version) {
+    std::vector<unsigned> numbers(kMaxGatewayListSize);
+    std::iota(numbers.begin(), numbers.end(), version * numbers.size());
+    publish_list(version, {0}, numbers);
+  }
+  membership = {make_gateways({0, 1, 2}), get_test_fleet(), membership.format_text()};
+  EXPECT_THAT(list_states(3), ElementsAre(member, retired, retired));
 }
 
 TEST_F(MembershipTest, PlacementSurvivesRestart) {

@@ -14,6 +14,17 @@ std::string describe_fleet(const std::string& name) {
   return name.empty() ? "a fleet without a name" : "the fleet " + quote_text(name);
 }
 
+/// Returns the highest rank of `keys`, or 0. It omits the last authority, which was revoked under
+/// other settings, because no list could repeat that revocation.
+std::size_t get_revoked_rank(const FleetIdentity& fleet, const std::set<PublicKey>& keys) {
+  std::size_t max_rank = 0;
+  for (const PublicKey& key : keys) {
+    const std::size_t rank = fleet.get_rank(key);
+    max_rank = rank < fleet.authorities.size() ? std::max(max_rank, rank) : max_rank;
+  }
+  return max_rank;
+}
+
 }  // namespace
 
 Result<void> FleetIdentity::validate() const {
@@ -53,6 +64,28 @@ Result<void> FleetIdentity::check_list(const SignedList& list) const {
   return {};
 }
 
+Result<void> FleetIdentity::check_revocations(
+    const SignedList& list, const std::set<PublicKey>& revoked_authorities) const {
+  if (is_disabled(list.signer, revoked_authorities)) {
+    return make_error(ErrorCode::invalid_key,
+                      "the list is signed by {}, which an earlier list has revoked",
+                      to_string(list.signer));
+  }
+  if (const std::size_t rank = get_revoked_rank(*this, revoked_authorities);
+      get_rank({list.id.revoked_authority}) < rank) {
+    return make_error("the list lacks the line \"revoked-authority {}\" of its predecessor",
+                      to_string(authorities[rank - 1]));
+  }
+  return {};
+}
+
+bool FleetIdentity::is_disabled(const PublicKey& signer,
+                                const std::set<PublicKey>& revoked_authorities) const {
+  const std::size_t rank = get_rank(signer);
+  return revoked_authorities.contains(signer) ||
+         (rank != 0 && rank < get_revoked_rank(*this, revoked_authorities));
+}
+
 bool FleetIdentity::is_newer(const wire::GatewayListId& id,
                              const wire::GatewayListId& reference) const {
   const auto get_position = [this](const wire::GatewayListId& list_id) {
@@ -66,22 +99,20 @@ Result<void> FleetIdentity::check_successor(const SignedList& list,
   return check_list(list).and_then([&]() -> Result<void> {
     const std::size_t rank = get_rank({list.id.revoked_authority});
     const std::size_t previous_rank = get_rank({previous_id.revoked_authority});
-    if (list.content.revoked_authority && rank == 0) {
+    // The line can only mean an authority before the signer, so without one it is no typing error.
+    if (list.content.revoked_authority && rank == 0 && get_rank(list.signer) > 1) {
       return make_error(
           ErrorCode::invalid_key,
           "the revoked-authority {} is not a configured authority (--authority), so "
           "the line would revoke nothing; correct it, or keep that key in the settings",
           to_string(*list.content.revoked_authority));
     }
-    if (rank < previous_rank) {
-      return make_error("the list lacks the line \"revoked-authority {}\" of its predecessor",
-                        to_string(PublicKey{previous_id.revoked_authority}));
-    }
     if (rank == previous_rank && list.id != previous_id && list.id.version <= previous_id.version) {
       return make_error("the gateway list has changed, but its version {} is not newer than {}",
                         list.id.version, previous_id.version);
     }
-    return {};
+    return rank < previous_rank ? check_revocations(list, {{previous_id.revoked_authority}})
+                                : Result<void>{};
   });
 }
 

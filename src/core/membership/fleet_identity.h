@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/membership/signed_list.h"
 
 namespace mpdgram::membership {
@@ -14,13 +16,19 @@ struct FleetIdentity {
   [[nodiscard]] Result<void> validate() const;
   /// Fails unless an authority has signed `list` for this fleet.
   [[nodiscard]] Result<void> check_list(const SignedList& list) const;
+  /// Fails unless `list` upholds the revocation of each of `revoked_authorities`.
+  [[nodiscard]] Result<void> check_revocations(
+      const SignedList& list, const std::set<PublicKey>& revoked_authorities) const;
+  /// Returns true if `revoked_authorities` has `signer`, or an authority that comes after it.
+  [[nodiscard]] bool is_disabled(const PublicKey& signer,
+                                 const std::set<PublicKey>& revoked_authorities) const;
   /// A total order, so that endpoints agree whatever they have missed, and no list can return. It
   /// compares the position of the revoked authority, then the version, and then the digest. The
   /// identifier of no list, all zeros, is the oldest.
   [[nodiscard]] bool is_newer(const wire::GatewayListId& id,
                               const wire::GatewayListId& reference) const;
   /// Fails unless check_list accepts `list`, and it is the list `previous_id`, or a newer one that
-  /// does not share its version. For a gateway, which must also know a revoked authority.
+  /// does not share its version. For a gateway, which also detects a mistyped revoked authority.
   [[nodiscard]] Result<void> check_successor(const SignedList& list,
                                              const wire::GatewayListId& previous_id) const;
   /// Returns the position of `key` in `authorities`, from 1, or 0 if it is not there.

@@ -67,10 +67,7 @@ void GatewayDirectory::adopt_list(const GatewayList& list) {
   const auto previous_members = std::exchange(members_, {});
   for (const ListEntry& entry : list.entries) {
     members_.emplace(entry.gateway, parse_placement(entry).value_or(Placement{}));
-    retired_keys_.erase(entry.gateway.public_key);
   }
-  std::erase_if(retirement_order_,
-                [&](const PublicKey& key) { return !retired_keys_.contains(key); });
   std::erase_if(former_gateways_,
                 [&](const GatewayAddress& gateway) { return members_.contains(gateway); });
   for (const auto& [gateway, placement] : previous_members) {
@@ -84,13 +81,29 @@ void GatewayDirectory::retire_keys(std::span<const PublicKey> keys) {
   std::erase_if(retirement_order_, [&](const PublicKey& key) { return new_keys.contains(key); });
   retirement_order_.insert(retirement_order_.begin(), new_keys.begin(), new_keys.end());
   retired_keys_.insert(new_keys.begin(), new_keys.end());
-  for (; retirement_order_.size() > kMaxRetiredKeyCount; retirement_order_.pop_back()) {
-    const PublicKey& key = retirement_order_.back();
-    const auto has_key = [&](const GatewayAddress& gateway) { return gateway.public_key == key; };
-    std::erase_if(former_gateways_, has_key);
-    std::erase_if(verified_gateways_, has_key);
-    retired_keys_.erase(key);
+}
+
+void GatewayDirectory::reinstate_keys(absl::FunctionRef<bool(const PublicKey&)> is_ended) {
+  std::erase_if(retired_keys_, is_ended);
+  std::erase_if(retirement_order_,
+                [&](const PublicKey& key) { return !retired_keys_.contains(key); });
+}
+
+void GatewayDirectory::evict_retired_keys(std::span<const PublicKey> configured_keys) {
+  std::set<PublicKey> known_keys{configured_keys.begin(), configured_keys.end()};
+  for (const GatewayAddress& gateway : list_gateways()) {
+    known_keys.insert(gateway.public_key);
   }
+  std::set<PublicKey> evicted_keys;
+  for (auto key = retirement_order_.rbegin();
+       key != retirement_order_.rend() &&
+       retired_keys_.size() - evicted_keys.size() > kMaxRetiredKeyCount;
+       ++key) {
+    if (!known_keys.contains(*key)) {
+      evicted_keys.insert(*key);
+    }
+  }
+  reinstate_keys([&](const PublicKey& key) { return evicted_keys.contains(key); });
 }
 
 void GatewayDirectory::add_fallback(const GatewayAddress& gateway) {

@@ -6,6 +6,8 @@
 #include <span>
 #include <string_view>
 
+#include <absl/functional/function_ref.h>
+
 #include "core/membership/list_content.h"
 
 namespace mpdgram::membership {
@@ -24,7 +26,7 @@ enum class MembershipState : std::uint8_t {
 /// The gateways and revocations of a series of lists.
 ///
 /// A signed list may have typing errors, so the gateways that it omits remain as fallbacks. A
-/// revocation lasts until a list names the key again.
+/// member can be retired too, because only the owner knows whether its list is the newer one.
 class GatewayDirectory {
  public:
   /// Takes one line of format_text, and ignores any other.
@@ -35,12 +37,20 @@ class GatewayDirectory {
   /// `list` must be valid.
   void adopt_list(const GatewayList& list);
   void retire_keys(std::span<const PublicKey> keys);
+  /// Ends the revocation of each key for which `is_ended` returns true.
+  void reinstate_keys(absl::FunctionRef<bool(const PublicKey&)> is_ended);
+  /// Bounds the memory by forgetting the oldest retired keys. It keeps `configured_keys` and the
+  /// keys of list_gateways, so only a later list or configuration can name a forgotten key.
+  void evict_retired_keys(std::span<const PublicKey> configured_keys);
   void add_fallback(const GatewayAddress& gateway);
   /// Records that `gateway` has authenticated itself. Returns true if that is a change.
   bool record_connection(const GatewayAddress& gateway);
 
   [[nodiscard]] const std::map<GatewayAddress, Placement>& get_members() const { return members_; }
   [[nodiscard]] bool has_member_key(const PublicKey& key) const;
+  [[nodiscard]] const std::vector<GatewayAddress>& get_verified_gateways() const {
+    return verified_gateways_;
+  }
   [[nodiscard]] const std::set<PublicKey>& get_retired_keys() const { return retired_keys_; }
   /// Returns true if list_gateways has `gateway`.
   [[nodiscard]] bool has_gateway(const GatewayAddress& gateway) const;

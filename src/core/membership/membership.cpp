@@ -17,16 +17,21 @@ Membership::Membership(std::vector<GatewayAddress> configured_gateways, FleetIde
                        std::string_view saved_text, std::span<const SavedState> other_states)
     : configured_gateways_(std::move(configured_gateways)),
       fleet_(std::move(fleet)),
-      state_(parse_saved_state(saved_text)),
-      list_id_(get_accepted_list_id(state_)) {
+      state_(parse_saved_state(saved_text)) {
   if (!state_.list) {
     saved_text_ = saved_text;
   }
   state_.configured_keys.clear();
   std::ranges::transform(configured_gateways_, std::back_inserter(state_.configured_keys),
                          &GatewayAddress::public_key);
+  record_authorities(state_);
   for (const SavedState& other_state : other_states) {
     inherit_revocations(other_state);
+  }
+  list_id_ = get_accepted_list_id(state_.list);
+  if (state_.list && fleet_.is_disabled(state_.list->signer, revoked_authorities_)) {
+    state_.directory.retire_keys(list_learned_keys());
+    update_revocations();
   }
   // If they are wrong, only an endpoint with an authority can learn a correction.
   if (!fleet_.authorities.empty()) {
@@ -39,21 +44,71 @@ std::string Membership::format_text() const {
   return state_.list ? format_saved_state(state_) : saved_text_;
 }
 
-wire::GatewayListId Membership::get_accepted_list_id(const SavedState& state) const {
-  return state.list && fleet_.check_list(*state.list) ? state.list->id : wire::GatewayListId{};
-}
-
-void Membership::inherit_revocations(const SavedState& other_state) {
-  const RevokingList revoking_list{
-      get_accepted_list_id(other_state),
-      other_state.list ? other_state.list->id.version : other_state.unsigned_state.version};
+void Membership::merge_text(std::string_view saved_text) {
+  const SavedState other_state = parse_saved_state(saved_text);
+  if (fleet_.is_newer(get_accepted_list_id(other_state.list), list_id_)) {
+    adopt_list(*other_state.list);
+  }
+  if (list_id_.version == 0) {
+    return;
+  }
+  const RevocationRecord& record = other_state.revocations;
+  std::vector<PublicKey> keys;
   for (const PublicKey& key : other_state.directory.get_retired_keys()) {
-    // One gateway alone could not revoke a configured key for the other files either.
-    if (!other_state.unsigned_state.unconfirmed_keys.contains(key) ||
-        std::ranges::count(state_.configured_keys, key) == 0) {
-      inherited_revocations_.emplace(key, revoking_list);
+    if (!state_.directory.get_retired_keys().contains(key) &&
+        !record.is_ended_by(*state_.list, key)) {
+      keys.push_back(key);
+      state_.revocations.raise_version(
+          key, record.is_superseded_by(*state_.list) ? 0 : record.get_version(key));
     }
   }
+  state_.directory.retire_keys(keys);
+  for (const GatewayAddress& gateway : other_state.directory.get_verified_gateways()) {
+    state_.directory.record_connection(gateway);
+  }
+  for (const PublicKey& key : record.revoked_authorities) {
+    state_.revocations.revoked_authorities.insert(key);
+    revoked_authorities_.insert(key);
+  }
+  update_revocations();
+  ++revision_;
+  ++text_revision_;
+}
+
+wire::GatewayListId Membership::get_accepted_list_id(const std::optional<SignedList>& list) const {
+  return list && check_list(*list) ? list->id : wire::GatewayListId{};
+}
+
+Result<void> Membership::check_list(const SignedList& list) const {
+  return fleet_.check_list(list).and_then(
+      [&] { return fleet_.check_revocations(list, revoked_authorities_); });
+}
+
+void Membership::record_authorities(SavedState& state) {
+  RevocationRecord& record = state.revocations;
+  if (state.list && fleet_.check_list(*state.list)) {
+    record.add_authorities(fleet_, *state.list);
+  } else if (state.is_damaged && !record.authorities.empty()) {
+    // An authority whose line is damaged must not pass for a new one.
+    record.authorities.insert(fleet_.authorities.begin(), fleet_.authorities.end());
+  }
+  revoked_authorities_.insert(record.revoked_authorities.begin(), record.revoked_authorities.end());
+}
+
+void Membership::inherit_revocations(SavedState other_state) {
+  record_authorities(other_state);
+  const UnsignedState& unsigned_state = other_state.unsigned_state;
+  std::set<PublicKey> keys = other_state.directory.get_retired_keys();
+  // One gateway alone could not revoke a configured key for the other files either.
+  for (const PublicKey& key : state_.configured_keys) {
+    if (unsigned_state.unconfirmed_keys.contains(key)) {
+      keys.erase(key);
+    }
+  }
+  inherited_revocations_.push_back(
+      {std::move(keys), std::move(other_state.revocations),
+       other_state.list && fleet_.check_list(*other_state.list),
+       other_state.list ? other_state.list->id.version : unsigned_state.version});
 }
 
 bool Membership::needs_list(const wire::GatewayListId& list_id) const {
@@ -72,8 +127,7 @@ void Membership::handle_announcement(const wire::GatewayListId& list_id) {
 
 bool Membership::handle_list(const GatewayAddress& source, crypto::ByteView bytes) {
   auto list = decode_signed_list(bytes);
-  const auto result =
-      list.and_then([&](const SignedList& value) { return fleet_.check_list(value); });
+  const auto result = list.and_then([&](const SignedList& value) { return check_list(value); });
   if (!result) {
     notices_.push_back({true, fmt::format("the gateway list from {} is ignored: {}", source.address,
                                           result.error().message)});
@@ -87,44 +141,81 @@ bool Membership::handle_list(const GatewayAddress& source, crypto::ByteView byte
   if (!fleet_.is_newer(list->id, list_id_)) {
     return false;
   }
+  std::string text = fmt::format("learned version {} of the gateway list", list->id.version);
+  for (const GatewayAddress& gateway : gateways_) {
+    if (get_membership_state(gateway) != MembershipState::retired &&
+        std::ranges::count(list->content.revoked_keys, gateway.public_key) > 0) {
+      text += "; it revokes " + format_gateway_entry(gateway);
+    }
+  }
+  notices_.push_back({false, text});
   adopt_list(std::move(*list));
+  for (const auto& [gateway, placement] : state_.directory.get_members()) {
+    if (state_.directory.get_retired_keys().contains(gateway.public_key)) {
+      notices_.push_back(
+          {true, fmt::format("the gateway {} stays revoked until a list with a version above {} "
+                             "names it",
+                             gateway.address, state_.revocations.get_version(gateway.public_key))});
+    }
+  }
   return true;
 }
 
-std::vector<PublicKey> Membership::list_suspect_keys(const SignedList& list) const {
-  const bool is_authority_replaced =
-      state_.list && (list_id_.version == 0 || fleet_.get_rank({list.id.revoked_authority}) >
-                                                   fleet_.get_rank({list_id_.revoked_authority}));
+std::vector<PublicKey> Membership::list_learned_keys() const {
   std::vector<PublicKey> keys;
   for (const GatewayAddress& gateway : state_.directory.list_gateways()) {
-    if ((is_authority_replaced ||
-         state_.unsigned_state.unconfirmed_keys.contains(gateway.public_key)) &&
-        !list.content.has_key(gateway.public_key) &&
-        std::ranges::count(state_.configured_keys, gateway.public_key) == 0) {
+    if (std::ranges::count(state_.configured_keys, gateway.public_key) == 0) {
       keys.push_back(gateway.public_key);
     }
   }
   return keys;
 }
 
+std::vector<PublicKey> Membership::list_suspect_keys(const SignedList& list) const {
+  const bool is_authority_replaced =
+      state_.list && (list_id_.version == 0 || fleet_.get_rank({list.id.revoked_authority}) >
+                                                   fleet_.get_rank({list_id_.revoked_authority}));
+  std::vector<PublicKey> keys = list_learned_keys();
+  std::erase_if(keys, [&](const PublicKey& key) {
+    return !(is_authority_replaced || state_.unsigned_state.unconfirmed_keys.contains(key)) ||
+           list.content.has_key(key);
+  });
+  return keys;
+}
+
 void Membership::adopt_list(SignedList list) {
-  std::string text = fmt::format("learned version {} of the gateway list", list.id.version);
-  for (const GatewayAddress& gateway : gateways_) {
-    if (get_membership_state(gateway) != MembershipState::retired &&
-        std::ranges::count(list.content.revoked_keys, gateway.public_key) > 0) {
-      text += "; it revokes " + format_gateway_entry(gateway);
-    }
-  }
-  notices_.push_back({false, text});
+  RevocationRecord& record = state_.revocations;
   state_.directory.retire_keys(list_suspect_keys(list));
   state_.directory.adopt_list(list.content);
+  // Of two lists with one version, the caller has found this one to be the newer.
+  const bool has_same_version = list.id.version == list_id_.version;
+  state_.directory.reinstate_keys([&](const PublicKey& key) {
+    return state_.directory.has_member_key(key) &&
+           (record.is_ended_by(list, key) ||
+            (has_same_version && record.get_version(key) == list.id.version));
+  });
+  if (record.is_superseded_by(list)) {
+    record.versions.clear();
+  }
   state_.unsigned_state = {};
   list_id_ = list.id;
   state_.list = std::move(list);
   saved_text_ = {};
+  record_authorities(state_);
+  update_revocations();
   update_gateways();
   ++revision_;
   ++text_revision_;
+}
+
+void Membership::update_revocations() {
+  state_.directory.evict_retired_keys(state_.configured_keys);
+  const std::set<PublicKey>& keys = state_.directory.get_retired_keys();
+  std::erase_if(state_.revocations.versions,
+                [&](const auto& entry) { return !keys.contains(entry.first); });
+  for (const PublicKey& key : keys) {
+    state_.revocations.raise_version(key, get_list_version());
+  }
 }
 
 void Membership::handle_answer(const GatewayAddress& gateway) {
@@ -183,20 +274,23 @@ bool Membership::is_configured(const GatewayAddress& gateway) const {
 }
 
 bool Membership::has_inherited_revocation(const PublicKey& key) const {
-  const auto is_in_force = [&](const std::pair<const PublicKey, RevokingList>& revocation) {
-    const auto& [id, version] = revocation.second;
-    if (!state_.directory.has_member_key(key)) {
-      return true;
-    }
-    if (list_id_.version != 0 || id.version != 0) {
-      return !fleet_.is_newer(list_id_, id);
-    }
-    // Neither list is of this fleet's authorities. A version of 0 is that of a damaged file.
-    return (version == 0 || get_list_version() <= version) &&
-           !state_.unsigned_state.ended_revocations.contains({key, version});
-  };
-  const auto [begin, end] = inherited_revocations_.equal_range(key);
-  return !state_.directory.get_retired_keys().contains(key) && std::any_of(begin, end, is_in_force);
+  return !state_.directory.get_retired_keys().contains(key) &&
+         std::ranges::any_of(inherited_revocations_, [&](const InheritedRevocations& revocations) {
+           return is_in_force(revocations, key);
+         });
+}
+
+bool Membership::is_in_force(const InheritedRevocations& revocations, const PublicKey& key) const {
+  if (!revocations.keys.contains(key)) {
+    return false;
+  }
+  if (list_id_.version != 0) {
+    return !revocations.record.is_ended_by(*state_.list, key);
+  }
+  // The list in use is not of this fleet's authorities. A version of 0 is that of a damaged file.
+  return !state_.directory.has_member_key(key) || revocations.is_accepted ||
+         ((revocations.version == 0 || get_list_version() <= revocations.version) &&
+          !state_.unsigned_state.ended_revocations.contains({key, revocations.version}));
 }
 
 void Membership::update_gateways() {

@@ -23,12 +23,16 @@ class Membership {
   };
 
   /// `saved_text` is a result of format_text, in any release. Its gateways and revocations apply
-  /// even if `fleet` does not accept its list, but then every list of `fleet` is newer.
+  /// even if `fleet` does not accept its list, which any list of `fleet` then replaces. A
+  /// revocation ends only with a newer list that names its key, as RevocationRecord defines.
   /// `other_states` were learned under other configurations, and only their revocations apply.
   Membership(std::vector<GatewayAddress> configured_gateways, FleetIdentity fleet,
              std::string_view saved_text = {}, std::span<const SavedState> other_states = {});
   /// Returns `saved_text` until there is a signed list.
   [[nodiscard]] std::string format_text() const;
+  /// Adds what another Membership with the same configuration has learned. `saved_text` is the
+  /// result of its format_text.
+  void merge_text(std::string_view saved_text);
 
   /// Returns true if the list `list_id` is worth a download.
   [[nodiscard]] bool needs_list(const wire::GatewayListId& list_id) const;
@@ -81,18 +85,32 @@ class Membership {
   }
 
  private:
-  /// The list of another file in which a key is retired.
-  struct RevokingList {
-    wire::GatewayListId id;  ///< All zeros unless an authority of this fleet has signed it.
-    std::uint64_t version = 0;
+  /// The revocations of another file.
+  struct InheritedRevocations {
+    std::set<PublicKey> keys;
+    RevocationRecord record;
+    bool is_accepted = false;   ///< Whether an authority of this fleet has signed its list.
+    std::uint64_t version = 0;  ///< Of its list.
   };
 
-  [[nodiscard]] wire::GatewayListId get_accepted_list_id(const SavedState& state) const;
-  void inherit_revocations(const SavedState& other_state);
+  /// Returns all zeros unless `list` may be used.
+  [[nodiscard]] wire::GatewayListId get_accepted_list_id(
+      const std::optional<SignedList>& list) const;
+  [[nodiscard]] Result<void> check_list(const SignedList& list) const;
+  /// Adds the fleet's authorities to the record of `state`, unless its list predates them.
+  void record_authorities(SavedState& state);
+  void inherit_revocations(SavedState other_state);
+  /// Returns true if `revocations` retires `key` despite the list in use.
+  [[nodiscard]] bool is_in_force(const InheritedRevocations& revocations,
+                                 const PublicKey& key) const;
+  /// Returns the keys of the learned gateways that the configuration does not have.
+  [[nodiscard]] std::vector<PublicKey> list_learned_keys() const;
   /// Returns the learned keys that the adoption of `list` retires, because a thief may have listed
   /// them. The configuration vouches for its own keys.
   [[nodiscard]] std::vector<PublicKey> list_suspect_keys(const SignedList& list) const;
   void adopt_list(SignedList list);
+  /// Applies the bound of the retired keys, and gives each at least the version of the list.
+  void update_revocations();
   void update_gateways();
 
   std::vector<GatewayAddress> configured_gateways_;
@@ -102,7 +120,8 @@ class Membership {
   std::vector<GatewayAddress> gateways_;
   wire::GatewayListId list_id_;
   std::optional<wire::GatewayListId> saved_list_id_;  ///< Empty without a state directory.
-  std::multimap<PublicKey, RevokingList> inherited_revocations_;
+  std::vector<InheritedRevocations> inherited_revocations_;
+  std::set<PublicKey> revoked_authorities_;            ///< Of all files.
   std::deque<wire::GatewayListId> rejected_list_ids_;  ///< The latest lists of other fleets.
   std::optional<TimePoint> download_reservation_time_;
   bool has_reported_missing_authority_ = false;

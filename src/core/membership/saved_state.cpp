@@ -43,6 +43,12 @@ void parse_state_line(std::string_view line, SavedState& state) {
     state.configured_keys.push_back(*key);
   } else if (keyword == "revoked" && key) {
     state.unsigned_state.pending_revocations.push_back(*key);
+  } else if (keyword == "revocation" && key) {
+    state.revocations.raise_version(*key, read_version(remaining_text));
+  } else if (keyword == "authority" && key) {
+    state.revocations.authorities.insert(*key);
+  } else if (keyword == "revoked-authority" && key) {
+    state.revocations.revoked_authorities.insert(*key);
   } else if (keyword == "ended-revocation" && key) {
     state.unsigned_state.ended_revocations.emplace(*key, read_version(remaining_text));
   } else {
@@ -71,15 +77,53 @@ SavedState merge_unconfirmed_states(std::vector<SavedState> states) {
   return state;
 }
 
+std::string format_key_lines(std::string_view keyword, const auto& keys) {
+  std::string text;
+  for (const PublicKey& key : keys) {
+    text += fmt::format("{} {}\n", keyword, to_string(key));
+  }
+  return text;
+}
+
+/// Completes the revocations of `state` from their repetitions, and gives each at least the version
+/// of the file.
+void complete_revocations(SavedState& state) {
+  RevocationRecord& record = state.revocations;
+  const UnsignedState& unsigned_state = state.unsigned_state;
+  std::vector<PublicKey> keys;
+  for (const auto& [key, version] : record.versions) {
+    if (!state.directory.get_retired_keys().contains(key)) {
+      keys.push_back(key);
+    }
+  }
+  state.directory.retire_keys(keys);
+  keys = unsigned_state.pending_revocations;
+  std::ranges::copy(state.directory.get_retired_keys(), std::back_inserter(keys));
+  for (const PublicKey& key : keys) {
+    // One gateway alone may have stated an unconfirmed revocation, with any version.
+    if (!unsigned_state.unconfirmed_keys.contains(key)) {
+      record.raise_version(key, state.list ? state.list->id.version : unsigned_state.version);
+    }
+  }
+  if (state.list) {
+    record.authorities.insert(state.list->signer);
+  }
+}
+
 }  // namespace
 
 std::string format_saved_state(const SavedState& state) {
-  // The version and the members repeat the list, for people and in case its line is damaged.
-  std::string text =
-      fmt::format("version {}\n{}", state.list->id.version, state.directory.format_text());
-  for (const PublicKey& key : state.configured_keys) {
-    text += fmt::format("configured {}\n", to_string(key));
+  // The version and the members repeat the list, for people and in case its line is damaged. Each
+  // revocation has two lines, because the list may no longer state it.
+  const RevocationRecord& record = state.revocations;
+  const std::string revoked_authorities =
+      format_key_lines("revoked-authority", record.revoked_authorities);
+  std::string text = fmt::format("version {}\n{}", state.list->id.version, revoked_authorities);
+  for (const auto& [key, version] : record.versions) {
+    text += fmt::format("revocation {} {}\n", to_string(key), version);
   }
+  text += format_key_lines("authority", record.authorities) + state.directory.format_text() +
+          revoked_authorities + format_key_lines("configured", state.configured_keys);
   text += fmt::format("signed-list {}\n", crypto::encode_base64(state.list->bytes));
   return format_checksum_line(text) + text;
 }
@@ -101,14 +145,16 @@ SavedState parse_saved_state(std::string_view text) {
   SavedState state =
       states.size() == 1 ? std::move(states.front()) : merge_unconfirmed_states(std::move(states));
   state.is_damaged = !is_intact;
+  if (state.list) {
+    state.directory.adopt_list(state.list->content);
+  }
+  complete_revocations(state);
   if (state.is_damaged) {
     state.configured_keys.clear();
+    state.directory.retire_keys(state.unsigned_state.pending_revocations);
   }
   if (state.is_damaged || state.list) {
     state.unsigned_state = {};
-  }
-  if (state.list) {
-    state.directory.adopt_list(state.list->content);
   }
   return state;
 }

@@ -3,7 +3,7 @@
 // The content of `learned-gateways`.
 
 #include "core/membership/gateway_directory.h"
-#include "core/membership/signed_list.h"
+#include "core/membership/revocation_record.h"
 
 namespace mpdgram::membership {
 
@@ -21,6 +21,7 @@ struct UnsignedState {
 struct SavedState {
   GatewayDirectory directory;
   std::optional<SignedList> list;
+  RevocationRecord revocations;  ///< Of the retired keys and the pending revocations.
   UnsignedState unsigned_state;  ///< Empty if there is a `list`.
   /// Of the configuration under which the lists were learned. Releases up to 0.3.0 saved none.
   std::vector<PublicKey> configured_keys;

@@ -1,14 +1,17 @@
 #include "runtime/driver/gateway_store.h"
 
 #include <algorithm>
+#include <atomic>
 #include <charconv>
 #include <set>
 #include <utility>
 
 #include <fmt/format.h>
 
+#include "base/error.h"
 #include "runtime/io/text_file.h"
 #include "runtime/log/diagnostics.h"
+#include "runtime/log/state_file.h"
 
 namespace mpdgram::driver {
 namespace {
@@ -52,17 +55,17 @@ bool can_robot_use(const membership::SavedState& state, const RobotConfig& confi
          has_configured_gateway(config, members);
 }
 
-std::filesystem::path get_store_path(const RobotConfig& config, unsigned file_number) {
-  return config.state_directory /
+std::filesystem::path get_store_path(const std::filesystem::path& directory, unsigned file_number) {
+  return directory /
          (file_number == 1 ? kStoreFileName : fmt::format("{}-{}", kStoreFileName, file_number));
 }
 
-/// Returns 1, and the numbers of the further files in the state directory.
-std::set<unsigned> list_store_file_numbers(const RobotConfig& config) {
+/// Returns 1, and the numbers of the further files in `directory`.
+Result<std::set<unsigned>> list_store_file_numbers(const std::filesystem::path& directory) {
   std::set<unsigned> file_numbers{1};
   const std::string prefix = fmt::format("{}-", kStoreFileName);
   std::error_code error;
-  for (std::filesystem::directory_iterator entry{config.state_directory, error};
+  for (std::filesystem::directory_iterator entry{directory, error};
        !error && entry != std::filesystem::directory_iterator{}; entry.increment(error)) {
     if (const std::string name = entry->path().filename(); name.starts_with(prefix)) {
       unsigned file_number = 1;
@@ -70,7 +73,56 @@ std::set<unsigned> list_store_file_numbers(const RobotConfig& config) {
       file_numbers.insert(file_number);
     }
   }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return make_error(to_error_code(error.value()), "{}: cannot list the directory: {}",
+                      directory.string(), error.message());
+  }
   return file_numbers;
+}
+
+/// The files that have a gateway or a revocation. The vectors have one element for each.
+struct StoreFiles {
+  std::vector<std::filesystem::path> paths;
+  std::vector<std::string> texts;
+  std::vector<membership::SavedState> states;
+};
+
+Result<void> read_store_file(const std::filesystem::path& path, StoreFiles& files) {
+  if (std::error_code error; is_directory(path, error)) {
+    return {};  // It has no revocations, and the writer reports it.
+  }
+  return read_optional_text_file(path, kMaxStoreFileSize).map([&](std::string text) {
+    membership::SavedState state = membership::parse_saved_state(text);
+    if (state.is_damaged && !text.empty()) {
+      log::report_diagnostic(
+          log::Severity::warning,
+          fmt::format("{} is damaged, so only its readable lines apply", path.string()));
+    }
+    if (!state.directory.list_gateways().empty() || !state.directory.get_retired_keys().empty()) {
+      files.paths.push_back(path);
+      files.texts.push_back(std::move(text));
+      files.states.push_back(std::move(state));
+    }
+  });
+}
+
+Result<void> read_store_files(const std::filesystem::path& directory, StoreFiles& files) {
+  return list_store_file_numbers(directory).and_then([&](const std::set<unsigned>& file_numbers) {
+    Result<void> result;
+    for (auto number = file_numbers.begin(); result && number != file_numbers.end(); ++number) {
+      result = read_store_file(get_store_path(directory, *number), files);
+    }
+    return result;
+  });
+}
+
+std::filesystem::path find_unused_path(const std::filesystem::path& directory,
+                                       const StoreFiles& files) {
+  unsigned file_number = 1;
+  while (std::ranges::count(files.paths, get_store_path(directory, file_number)) > 0) {
+    ++file_number;
+  }
+  return get_store_path(directory, file_number);
 }
 
 /// Returns the index of the element of `states` to use, if any. A damaged one is the last choice,
@@ -111,58 +163,77 @@ void report_inherited_revocations(const RobotConfig& config,
 
 }  // namespace
 
-GatewayStore::StoreFile GatewayStore::select_file(const RobotConfig& config, bool is_operator) {
-  std::vector<StoreFile> files;
-  std::vector<membership::SavedState> states;
-  unsigned unused_file_number = 1;
-  for (const unsigned file_number : list_store_file_numbers(config)) {
-    StoreFile file{get_store_path(config, file_number)};
-    file.text = read_optional_text_file(file.path, kMaxStoreFileSize).value_or("");
-    membership::SavedState state = membership::parse_saved_state(file.text);
-    const membership::GatewayDirectory& directory = state.directory;
-    if (!directory.list_gateways().empty() || !directory.get_retired_keys().empty()) {
-      files.push_back(std::move(file));
-      states.push_back(std::move(state));
-      unused_file_number += file_number == unused_file_number ? 1 : 0;
-    }
+struct GatewayStore::SharedFile {
+  SharedFile(std::filesystem::path path, std::string text)
+      : content(std::move(path), std::move(text), [](const std::string& value) { return value; }) {}
+
+  log::StateFile<std::string> content;
+  std::atomic<std::uint64_t> change_count = 0;  ///< Changes only with `content`.
+};
+
+Result<std::shared_ptr<GatewayStore>> GatewayStore::open(
+    const RobotConfig& config, bool is_operator,
+    std::span<const std::filesystem::path> former_directories) {
+  StoreFiles files;
+  Result<void> result = read_store_files(config.state_directory, files);
+  const std::size_t writable_count = files.paths.size();
+  for (const std::filesystem::path& directory : former_directories) {
+    result = result.and_then([&] { return read_store_files(directory, files); });
   }
-  StoreFile selected_file{get_store_path(config, unused_file_number)};
-  if (const auto index = select_saved_state(states, config, is_operator)) {
-    selected_file = std::move(files[*index]);
-    states.erase(states.begin() + static_cast<std::ptrdiff_t>(*index));
+  if (!result) {
+    return make_error(result.error().code,
+                      "{}; the stored gateway list may revoke any gateway, so repair it, or "
+                      "delete it to forget its revocations",
+                      result.error().message);
   }
-  selected_file.other_states = std::move(states);
-  return selected_file;
+  const auto index = select_saved_state(files.states, config, is_operator);
+  const bool is_writable = index && *index < writable_count;
+  const std::string text = index ? files.texts[*index] : "";
+  if (is_writable) {
+    files.states.erase(files.states.begin() + static_cast<std::ptrdiff_t>(*index));
+  }
+  auto store = std::make_shared<GatewayStore>();
+  store->membership_ = std::make_shared<membership::Membership>(
+      config.gateways, membership::get_fleet_identity(config), text, files.states);
+  report_inherited_revocations(config, *store->membership_);
+  store->membership_->set_saved_list_id(store->membership_->get_list_id());
+  // A file that records another configuration is rewritten at the first save.
+  store->file_ = is_writable ? std::make_shared<SharedFile>(files.paths[*index], text)
+                             : std::make_shared<SharedFile>(
+                                   find_unused_path(config.state_directory, files), "");
+  return store;
 }
 
-GatewayStore::GatewayStore(const RobotConfig& config, bool is_operator)
-    : GatewayStore(config, select_file(config, is_operator)) {}
-
-GatewayStore::GatewayStore(const RobotConfig& config, const StoreFile& file)
-    : membership_(std::make_shared<membership::Membership>(
-          config.gateways, membership::get_fleet_identity(config), file.text, file.other_states)),
-      // A file that records another configuration is rewritten at the first save.
-      file_(file.path, file.text, [](const std::string& text) { return text; }) {
-  report_inherited_revocations(config, *membership_);
-  membership_->set_saved_list_id(membership_->get_list_id());
+std::shared_ptr<GatewayStore> GatewayStore::make_replica() const {
+  auto replica = std::make_shared<GatewayStore>(*this);
+  replica->membership_ = std::make_shared<membership::Membership>(*membership_);
+  return replica;
 }
 
 void GatewayStore::save_changes() {
   for (const auto& [is_warning, text] : membership_->take_notices()) {
     log::report_diagnostic(is_warning ? log::Severity::warning : log::Severity::info, text);
   }
-  if (const std::uint64_t revision = membership_->get_text_revision();
-      std::exchange(saved_revision_, revision) != revision) {
-    file_.modify_content([&](std::string& text) {
-      const std::string previous_text = std::exchange(text, membership_->format_text());
+  if (const bool has_changed = saved_revision_ != membership_->get_text_revision();
+      has_changed || merged_change_count_ != file_->change_count) {
+    file_->content.modify_content([&](std::string& text) {
+      if (merged_change_count_ != file_->change_count) {
+        membership_->merge_text(text);
+      }
+      const std::string previous_text =
+          has_changed ? std::exchange(text, membership_->format_text()) : text;
+      merged_change_count_ = file_->change_count += text != previous_text ? 1 : 0;
       return text != previous_text;
     });
+    saved_revision_ = membership_->get_text_revision();
     is_save_pending_ = true;
   }
-  if (is_save_pending_ && file_.is_saved()) {
+  if (is_save_pending_ && file_->content.is_saved()) {
     is_save_pending_ = false;
     membership_->set_saved_list_id(membership_->get_list_id());
   }
 }
+
+std::string GatewayStore::get_error() const { return file_->content.get_error(); }
 
 }  // namespace mpdgram::driver

@@ -5,7 +5,6 @@
 
 #include "core/membership/membership.h"
 #include "mpdgram/robot.h"
-#include "runtime/log/state_file.h"
 
 namespace mpdgram::driver {
 
@@ -15,7 +14,15 @@ namespace mpdgram::driver {
 /// before. An operator, who would risk driving the wrong robot, has one per set of configured keys.
 class GatewayStore {
  public:
-  explicit GatewayStore(const RobotConfig& config, bool is_operator = false);
+  /// Fails if a file cannot be read, because it may revoke any gateway. The files in
+  /// `former_directories` count like those of the state directory, but are never written.
+  [[nodiscard]] static Result<std::shared_ptr<GatewayStore>> open(
+      const RobotConfig& config, bool is_operator,
+      std::span<const std::filesystem::path> former_directories = {});
+
+  /// Returns a store for another thread, with the same file and a Membership of its own. Each
+  /// learns at its next save_changes what the other has saved.
+  [[nodiscard]] std::shared_ptr<GatewayStore> make_replica() const;
 
   [[nodiscard]] const std::shared_ptr<membership::Membership>& get_membership() const {
     return membership_;
@@ -23,22 +30,17 @@ class GatewayStore {
   /// Logs what the membership has learned since the last call, and saves it in the background.
   void save_changes();
   /// Returns why the latest write failed, or an empty string.
-  [[nodiscard]] std::string get_error() const { return file_.get_error(); }
+  [[nodiscard]] std::string get_error() const;
 
  private:
-  struct StoreFile {
-    std::filesystem::path path;
-    std::string text;
-    std::vector<membership::SavedState> other_states;  ///< Of the other files.
-  };
-
-  [[nodiscard]] static StoreFile select_file(const RobotConfig& config, bool is_operator);
-  GatewayStore(const RobotConfig& config, const StoreFile& file);
+  struct SharedFile;
 
   std::shared_ptr<membership::Membership> membership_;
+  std::shared_ptr<SharedFile> file_;
+  /// The text revision of `membership_` that the file has.
   std::optional<std::uint64_t> saved_revision_;
+  std::uint64_t merged_change_count_ = 0;  ///< The changes of the file that `membership_` has.
   bool is_save_pending_ = false;
-  log::StateFile<std::string> file_;
 };
 
 }  // namespace mpdgram::driver
