@@ -1,6 +1,7 @@
 #include "bindings/gstreamer/channel_client.h"
 
 #include "bindings/gstreamer/video_types.h"
+#include "runtime/io/background_thread.h"
 
 GST_DEBUG_CATEGORY(mpdgram_debug_category);
 
@@ -69,6 +70,17 @@ std::unique_ptr<Client> open_channel_client(GstElement* element, const ChannelSe
     return nullptr;
   }
   return std::move(*client);
+}
+
+bool run_or_post_error(GstElement* element, const std::function<void()>& operation) {
+  const auto result = io::catch_exhaustion([&] {
+    operation();
+    return Result<void>{};
+  });
+  if (!result) {
+    GST_ELEMENT_ERROR(element, RESOURCE, FAILED, ("%s", result.error().message.c_str()), (nullptr));
+  }
+  return result.has_value();
 }
 
 void post_missing_robot_error(GstElement* element) {

@@ -7,6 +7,7 @@
 
 #include "bindings/gstreamer/upstream_pad.h"
 #include "bindings/gstreamer/video_types.h"
+#include "runtime/io/background_thread.h"
 
 namespace mpdgram::gstreamer {
 namespace {
@@ -61,7 +62,7 @@ Sink::Sink(GstBaseSink* element, std::unique_ptr<Client> client, SinkSettings se
   if (const auto encoder = EncoderControl::find_upstream(element->sinkpad)) {
     configure_encoder(*encoder);
   }
-  feedback_thread_ = std::jthread{std::bind_front(&Sink::run_feedback_loop, this)};
+  feedback_thread_ = io::start_background_thread(std::bind_front(&Sink::run_feedback_loop, this));
 }
 
 Sink::~Sink() {

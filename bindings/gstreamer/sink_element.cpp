@@ -159,10 +159,12 @@ GstStateChangeReturn change_sink_state(GstElement* element, GstStateChange trans
   SinkState& state = get_state(element);
   if (transition == GST_STATE_CHANGE_READY_TO_PAUSED) {
     auto client = open_channel_client(element, state.settings);
-    if (!client) {
+    const auto start_sink = [&] {
+      state.sink.emplace(GST_BASE_SINK(element), std::move(client), state.settings, state.status);
+    };
+    if (!client || !run_or_post_error(element, start_sink)) {
       return GST_STATE_CHANGE_FAILURE;
     }
-    state.sink.emplace(GST_BASE_SINK(element), std::move(client), state.settings, state.status);
   }
   const GstStateChangeReturn result =
       GST_ELEMENT_CLASS(mpdgram_sink_parent_class)->change_state(element, transition);

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "bindings/gstreamer/elements.h"
+#include "runtime/io/background_thread.h"
 
 namespace mpdgram::gstreamer {
 namespace {
@@ -43,7 +44,12 @@ bool Source::start_receiver() {
     descriptor_.fd = client_->get_descriptor();
     gst_poll_add_fd(poll_.get(), &descriptor_);
     gst_poll_fd_ctl_read(poll_.get(), &descriptor_, TRUE);
-    prefetch_thread_ = std::jthread{std::bind_front(&Source::run_prefetch_loop, this)};
+    if (!run_or_post_error(GST_ELEMENT(element_), [this] {
+          prefetch_thread_ =
+              io::start_background_thread(std::bind_front(&Source::run_prefetch_loop, this));
+        })) {
+      stop_receiver();
+    }
   }
   return client_ != nullptr;
 }

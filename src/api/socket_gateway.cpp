@@ -8,6 +8,7 @@
 #include "runtime/driver/socket_driver.h"
 #include "runtime/driver/system_random_source.h"
 #include "runtime/driver/worker_sockets.h"
+#include "runtime/io/background_thread.h"
 #include "runtime/io/cpu_quota.h"
 #include "runtime/io/resolver.h"
 
@@ -143,7 +144,10 @@ Result<std::vector<std::unique_ptr<InternalGateway>>> open_socket_gateways(
 
 Result<std::vector<std::unique_ptr<Gateway>>> open_gateway_workers(const GatewayConfig& config,
                                                                    std::size_t worker_count) {
-  return api::open_socket_gateways(api::resolve_state_directory(config), worker_count, io::Clock{})
+  return io::catch_exhaustion([&] {
+           return api::open_socket_gateways(api::resolve_state_directory(config), worker_count,
+                                            io::Clock{});
+         })
       .map([](auto workers) {
         return std::vector<std::unique_ptr<Gateway>>{std::move_iterator{workers.begin()},
                                                      std::move_iterator{workers.end()}};

@@ -1,4 +1,5 @@
 #include <cstdio>
+#include <cstdlib>
 #include <exception>
 #include <set>
 #include <string>
@@ -10,6 +11,7 @@
 #include "cli/commands.h"
 #include "daemon/common/logging.h"
 #include "runtime/driver/openssl_check.h"
+#include "runtime/io/background_thread.h"
 #include "runtime/io/file_descriptor.h"
 
 namespace mpdgram::cli {
@@ -22,6 +24,12 @@ int report_error(const Error& error, int exit_status) {
 }
 
 namespace {
+
+/// Does not allocate.
+void print_exception(const char* message) {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-vararg): fmt::print would throw on a full disk.
+  (void)std::fprintf(stderr, "mpdgram: %s\n", message);
+}
 
 /// Lists the subcommands if none was recognized.
 std::string format_parse_error(const CLI::App* app, const CLI::Error& error) {
@@ -44,6 +52,21 @@ void check_cryptography(const CLI::App& app) {
   if (const auto result = driver::check_openssl_algorithms(); !result) {
     throw CLI::RuntimeError{report_error(result.error())};
   }
+}
+
+/// A std::terminate_handler. Any thread can run out of memory, which is no defect of the program.
+[[noreturn]] void exit_if_exhausted() {
+  try {
+    if (const std::exception_ptr exception = std::current_exception()) {
+      std::rethrow_exception(exception);
+    }
+  } catch (const std::bad_alloc&) {
+    print_exception(io::kOutOfMemoryMessage);
+    std::_Exit(kExitFailure);
+  } catch (const std::exception& error) {
+    print_exception(error.what());
+  }
+  std::abort();
 }
 
 int run_command(std::span<char*> arguments) {
@@ -93,8 +116,12 @@ int run_command(std::span<char*> arguments) {
 }  // namespace mpdgram::cli
 
 int main(int argc, char** argv) {
+  std::set_terminate(mpdgram::cli::exit_if_exhausted);
   try {
     return mpdgram::cli::run_command({argv, static_cast<std::size_t>(argc)});
+  } catch (const std::bad_alloc&) {
+    mpdgram::cli::print_exception(mpdgram::io::kOutOfMemoryMessage);
+    return mpdgram::cli::kExitFailure;
   } catch (const std::exception& error) {
     return mpdgram::cli::report_error({error.what()}, mpdgram::cli::kExitFailure);
   }

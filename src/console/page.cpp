@@ -5,11 +5,15 @@
 #include "base/error.h"
 #include "daemon/common/logging.h"
 #include "daemon/status/status_report.h"
+#include "runtime/io/background_thread.h"
+#include "runtime/io/heap.h"
 
 namespace mpdgram::console {
 namespace {
 
 constexpr Duration kMaxHealthySilence = 1s;
+/// For the stacks of a new page's threads, and for the open pages, which cannot refuse anything.
+constexpr std::size_t kMemoryReserve = std::size_t{128} << 20U;
 
 void add_robots(const daemon::Snapshot& source, daemon::PageSnapshot& page) {
   for (const daemon::RobotSnapshot& robot : source.robots) {
@@ -34,6 +38,14 @@ void diagnose_gateways(TimePoint now, const daemon::Snapshot& source, daemon::Pa
 
 Result<std::unique_ptr<Page>> Page::open(const PageContext& context,
                                          const AdmittedPage& admission) {
+  if (!io::can_map_memory(kMemoryReserve)) {
+    return make_error("the console is near its limit of memory");
+  }
+  return io::catch_exhaustion([&] { return open_operator(context, admission); });
+}
+
+Result<std::unique_ptr<Page>> Page::open_operator(const PageContext& context,
+                                                  const AdmittedPage& admission) {
   daemon::OperatorServiceConfig config = context.config.station;
   config.endpoint.private_key = admission.operator_key;
   config.endpoint.state_directory = admission.slot->state_directory;

@@ -33,6 +33,9 @@ class Page {
   void add_to_snapshot(TimePoint now, daemon::Snapshot& snapshot);
 
  private:
+  [[nodiscard]] static Result<std::unique_ptr<Page>> open_operator(const PageContext& context,
+                                                                   const AdmittedPage& admission);
+
   AdmittedPage admission_;
   io::Poller poller_;
   std::unique_ptr<daemon::EmbeddedOperator> service_;

@@ -9,6 +9,7 @@ import struct
 import subprocess
 import threading
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -161,13 +162,14 @@ class Console(Daemon):
     """It trusts `issuer`, as do the gateways, which have the file `issuers_path`."""
 
     def __init__(self, fleet: Fleet, gateways: list[Daemon], issuer: Issuer, issuers_path: object,
-                 *arguments: object) -> None:
+                 *arguments: object, prefix: Sequence[str] = ()) -> None:
         self.issuer = issuer
         self.address = fleet.allocate_address(socket.SOCK_STREAM)
         state_directory = fleet.directory / "console.state"
         super().__init__(fleet, [
-            fleet.binary, "console", f"--listen={self.address}", f"--issuers={issuers_path}",
-            f"--robots={fleet.robots_path}", f"--state-dir={state_directory}", "--workers=2",
+            *prefix, fleet.binary, "console", f"--listen={self.address}", "--workers=2",
+            f"--issuers={issuers_path}", f"--robots={fleet.robots_path}",
+            f"--state-dir={state_directory}",
             "--timeout-s=30", *(f"--gateway={gateway.contact}" for gateway in gateways), *arguments,
         ], None, state_directory)
         fleet.add_process(self)

@@ -9,6 +9,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 
 #include "base/quote.h"
+#include "runtime/io/background_thread.h"
 #include "runtime/io/clock.h"
 
 namespace mpdgram::daemon {
@@ -24,7 +25,8 @@ struct AsyncLog {
 
 spdlog::logger& get_logger() {
   static const AsyncLog async_log = [] {
-    const auto pool = std::make_shared<spdlog::details::thread_pool>(kLogQueueSize, 1);
+    const auto pool = io::start_threads_with(
+        [] { return std::make_shared<spdlog::details::thread_pool>(kLogQueueSize, 1); });
     const auto logger = std::make_shared<spdlog::async_logger>(
         "", std::make_shared<spdlog::sinks::stderr_sink_st>(), pool,
         spdlog::async_overflow_policy::overrun_oldest);

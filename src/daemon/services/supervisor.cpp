@@ -132,16 +132,15 @@ Result<void> Supervisor::run_workers(const SupervisorOptions& options) {
   if (!result) {
     return result;
   }
-  const auto& public_key = options.identity.public_key;
-  log_message(LogLevel::info, "{} started{}", to_string(options.identity.role),
-              public_key ? " with public key " + to_string(*public_key) : "");
-
   std::atomic<std::size_t> running_count = workers_.size();
   const WorkerPool pool{workers_, [&] {
                           if (--running_count == 0) {
                             exit_notifier_.notify();
                           }
                         }};
+  const auto& public_key = options.identity.public_key;
+  log_message(LogLevel::info, "{} started{}", to_string(options.identity.role),
+              public_key ? " with public key " + to_string(*public_key) : "");
 
   TimePoint maintenance_time = io::read_host_time();
   TimePoint snapshot_time = maintenance_time + SnapshotHistory::kBaselineInterval;

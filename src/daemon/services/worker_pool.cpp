@@ -1,17 +1,26 @@
 #include "daemon/services/worker_pool.h"
 
+#include "runtime/io/background_thread.h"
 #include "runtime/io/heap.h"
 
 namespace mpdgram::daemon {
 
+WorkerPool::WorkerPool(std::span<const std::unique_ptr<Worker>> workers)
+    : workers_(workers), slots_(workers.size()), placement_(workers.size()) {
+  threads_.reserve(workers.size());
+}
+
+// After the delegation, an exception runs the destructor, which ends the started threads.
 WorkerPool::WorkerPool(std::span<const std::unique_ptr<Worker>> workers,
                        const Worker::Task& handle_closed)
-    : workers_(workers), slots_(workers.size()), placement_(workers.size()) {
+    : WorkerPool(workers) {
   for (const auto& worker : workers) {
     worker->start(handle_closed);
   }
+  const std::scoped_lock lock{mutex_};  // No worker runs until each has a thread.
   while (threads_.size() < workers.size()) {
-    threads_.emplace_back([this, thread = threads_.size()] { run_thread(thread); });
+    threads_.push_back(
+        io::start_background_thread([this, thread = threads_.size()] { run_thread(thread); }));
   }
 }
 

@@ -17,6 +17,7 @@ namespace mpdgram::daemon {
 class WorkerPool {
  public:
   /// Starts the workers. Each calls `handle_closed` once, when its service has closed.
+  /// Throws io::ThreadStartError.
   WorkerPool(std::span<const std::unique_ptr<Worker>> workers, const Worker::Task& handle_closed);
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
@@ -29,6 +30,8 @@ class WorkerPool {
     std::atomic<bool> is_outdated = true;  ///< Whether `group` differs from the placement.
     std::condition_variable wakeup;
   };
+
+  explicit WorkerPool(std::span<const std::unique_ptr<Worker>> workers);
 
   void run_thread(std::size_t thread);
   /// Waits until `thread` has workers. Returns false if the pool ends.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <malloc.h>
+#include <sys/mman.h>
 
 #include <array>
 #include <cstdlib>
@@ -27,6 +28,13 @@ inline void reserve_thread_heap() {
   for (void* volatile& block : blocks) {
     std::free(block);
   }
+}
+
+/// Returns false if `size` more bytes would exceed the limit on the address space or on data.
+[[nodiscard]] inline bool can_map_memory(std::size_t size) {
+  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                               MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  return address != MAP_FAILED && ::munmap(address, size) == 0;
 }
 
 }  // namespace mpdgram::io

@@ -9,6 +9,7 @@
 #include <future>
 #include <vector>
 
+#include "runtime/io/background_thread.h"
 #include "runtime/io/cpu_quota.h"
 
 namespace mpdgram {
@@ -32,7 +33,7 @@ inline void run_in_parallel(std::size_t task_count, const std::function<void(std
   std::vector<std::future<void>> workers(
       std::min(task_count, thread_count > 0 ? thread_count : count_usable_processors()));
   for (auto& worker : workers) {
-    worker = std::async(std::launch::async, [&] {
+    worker = io::start_background_task([&] {
       for (std::size_t index = next_index++; index < task_count; index = next_index++) {
         task(index);
       }

@@ -1,7 +1,6 @@
 #include "runtime/io/tracked_host.h"
 
 #include <algorithm>
-#include <system_error>
 
 #include "runtime/io/background_thread.h"
 #include "runtime/io/resolver.h"
@@ -25,7 +24,7 @@ void TrackedHost::update_addresses(TimePoint now) {
   if (now >= next_lookup_time_) {
     try {
       start_lookup();
-    } catch (const std::system_error& error) {
+    } catch (const ThreadStartError& error) {
       finish_lookup(now, tl::unexpected{Error{error.what()}});
     }
   }

@@ -1,10 +1,10 @@
 #include "runtime/log/epoch_store.h"
 
 #include <algorithm>
+#include <functional>
 #include <thread>
 
 #include "runtime/io/background_thread.h"
-#include "runtime/io/file_descriptor.h"
 #include "runtime/log/counter_file.h"
 #include "runtime/log/durable_file.h"
 
@@ -61,12 +61,12 @@ void EpochStore::update_latest_epoch(Epoch latest_epoch) {
   }
   const Epoch epoch = std::max(latest_epoch, first_epoch_);
   if (epoch + kBlockSize / 2 >= reservation_ && std::chrono::steady_clock::now() >= retry_time_) {
-    const io::SignalBlocker signal_blocker;
     write_start_time_ = std::chrono::steady_clock::now();
     try {
-      pending_write_ = std::async(std::launch::async, write_reservation, path_, epoch + kBlockSize);
-    } catch (const std::system_error& error) {
-      handle_write_result(io::make_system_error("cannot start a thread", error.code().value()));
+      pending_write_ =
+          io::start_background_task(std::bind_front(write_reservation, path_, epoch + kBlockSize));
+    } catch (const io::ThreadStartError& error) {
+      handle_write_result(tl::unexpected{Error{error.what(), ErrorCode::resource_exhausted}});
     }
   }
 }

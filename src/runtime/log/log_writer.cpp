@@ -42,10 +42,11 @@ class ThreadedLogWriter final : public LogWriter {
         commit_(std::move(commit)),
         get_min_interval_(std::move(get_min_interval)),
         notifier_(std::move(notifier)),
-        thread_([this, prepare = std::move(prepare_log)](const std::stop_token& stop_token) {
-          prepare();
-          run_commits(stop_token);
-        }) {}
+        thread_(io::start_background_thread(
+            [this, prepare = std::move(prepare_log)](const std::stop_token& stop_token) {
+              prepare();
+              run_commits(stop_token);
+            })) {}
 
   void submit_batch(LogBatch& batch) override {
     const auto now = SteadyClock::now();
@@ -227,7 +228,6 @@ Result<std::unique_ptr<LogWriter>> start_log_writer(const LogConfig& config, Com
                                                     IntervalFunction get_min_interval,
                                                     std::function<void()> prepare_log) {
   return io::Notifier::open().map([&](io::Notifier notifier) -> std::unique_ptr<LogWriter> {
-    const io::SignalBlocker signal_blocker;
     return std::make_unique<ThreadedLogWriter>(config, std::move(commit),
                                                std::move(get_min_interval), std::move(prepare_log),
                                                std::move(notifier));

@@ -1,7 +1,6 @@
 #include "runtime/paths/path_monitor.h"
 
 #include <functional>
-#include <system_error>
 
 #include "base/address_checks.h"
 #include "base/error.h"
@@ -61,8 +60,8 @@ Result<std::unique_ptr<PathMonitor>> PathMonitor::start(
   return check_all(listener, poller, wake_notifier, result_notifier)
       .and_then([&] { return poller->add_descriptor(listener->get_descriptor(), 0); })
       .and_then([&] { return poller->add_descriptor(wake_notifier->get_descriptor(), 0); })
-      .and_then([&]() -> Result<std::unique_ptr<PathMonitor>> {
-        try {
+      .and_then([&] {
+        return io::catch_exhaustion([&]() -> Result<std::unique_ptr<PathMonitor>> {
           std::unique_ptr<PathMonitor> monitor{new PathMonitor{
               std::move(selectors), state_directory, std::move(*listener), std::move(*poller),
               std::move(*wake_notifier), std::move(*result_notifier)}};
@@ -70,9 +69,7 @@ Result<std::unique_ptr<PathMonitor>> PathMonitor::start(
           monitor->thread_ = io::start_background_thread(
               std::bind_front(&PathMonitor::monitor_network, monitor.get()));
           return monitor;
-        } catch (const std::system_error& error) {
-          return io::make_system_error("cannot start a thread", error.code().value());
-        }
+        });
       });
 }
 

@@ -9,6 +9,7 @@
 #include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
+#include "runtime/io/background_thread.h"
 #include "runtime/io/parallel.h"
 
 namespace mpdgram::reconcile {
@@ -122,14 +123,14 @@ class RowWriter {
   static constexpr std::size_t kRowsPerTask = 4096;
 
   void start_task() {
-    texts_.push_back(std::async(std::launch::async, [format_finding = format_finding_,
-                                                     findings = std::exchange(findings_, {})] {
-      std::string text;
-      for (const Finding& finding : findings) {
-        text += format_finding(finding);
-      }
-      return text;
-    }));
+    texts_.push_back(io::start_background_task(
+        [format_finding = format_finding_, findings = std::exchange(findings_, {})] {
+          std::string text;
+          for (const Finding& finding : findings) {
+            text += format_finding(finding);
+          }
+          return text;
+        }));
     findings_.reserve(kRowsPerTask);
   }
 

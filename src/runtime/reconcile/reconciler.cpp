@@ -4,6 +4,7 @@
 #include <future>
 #include <numeric>
 
+#include "runtime/io/background_thread.h"
 #include "runtime/reconcile/command_resolver.h"
 #include "runtime/reconcile/coverage.h"
 #include "runtime/reconcile/pass.h"
@@ -60,7 +61,7 @@ ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions&
   const std::vector<PassPlan> plans = plan_passes(log_index, options.max_interval_count);
   // The next pass reads and joins while this thread reports the previous one.
   const auto start_pass = [&](std::size_t index) {
-    return std::async(std::launch::async, [&, index] {
+    return io::start_background_task([&, index] {
       return index < plans.size() ? std::make_unique<Pass>(log_index, coverage, plans[index])
                                   : nullptr;
     });
