@@ -157,6 +157,38 @@ def test_udp_channel_drops_what_was_sent_before_the_grant(fleet: Fleet, site: Si
     assert ("reset", "r1") in notices
 
 
+def test_each_takeover_of_an_observed_robot_has_a_new_epoch(fleet: Fleet, site: Site,
+                                                            clients: ClientGroup) -> None:
+    viewer = fleet.open_application()
+    console = site.start_operator("alice", "--timeout-s=60",
+                                  f"--channel=id=0,forward={viewer.address},header=true")
+    for name in site.robots:
+        console.client.observe_robot(name)
+        site.wait_for_uplink(console, name)
+    epochs = []
+    for index, name in enumerate(["r2", "r1", "r2"]):
+        site.acquire_lease(console, name)
+        site.wait_for_uplink(console, name, str(index))
+        epochs.append(next(item.epoch for item in console.datagrams
+                           if item.payload == f"{name} {index}".encode()))
+
+    def has_last_epoch() -> bool:
+        viewer.receive_payloads()
+        return any(parse_record(data).epoch >= epochs[-1] for data in viewer.history)
+
+    clients.wait_until(has_last_epoch, "the viewer has the last takeover's epoch")
+    assert epochs == sorted(set(epochs))
+    check_senders(console)
+    records = [parse_record(data) for data in viewer.history]
+    ended_epochs = set()
+    for record in records:
+        assert record.epoch not in ended_epochs
+        if record.type == "reset":
+            ended_epochs.add(record.epoch)
+    udp_epochs = [record.epoch for record in records if record.type == "connected"]
+    assert udp_epochs == sorted(set(udp_epochs)) and len(udp_epochs) >= 3
+
+
 @pytest.mark.parametrize("ending", ["release", "signal"])
 def test_end_of_takeover_follows_what_a_udp_application_has_written(
         fleet: Fleet, site: Site, clients: ClientGroup, ending: str) -> None:

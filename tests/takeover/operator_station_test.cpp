@@ -43,7 +43,8 @@ class RecordingStation final : public api::InternalStation {
     return LinkId{static_cast<std::uint32_t>(gateway)};
   }
   [[nodiscard]] LinkStatus get_link_status(LinkId link) const override {
-    return {.rtt = kLinkRtt,
+    return {.is_responsive = is_responsive,
+            .rtt = kLinkRtt,
             .has_grant = has_grant,
             .grant_error = grant_errors.at(static_cast<std::size_t>(link))};
   }
@@ -66,6 +67,7 @@ class RecordingStation final : public api::InternalStation {
   std::vector<Message> messages;
   SendId next_send_id = 0;
   bool is_observing_only = false;
+  bool is_responsive = false;
   bool has_grant = false;
   std::vector<std::byte> credential;
   std::array<GrantError, kGatewayCount> grant_errors{};
@@ -116,7 +118,7 @@ class OperatorStationTest : public testing::Test {
     receive_status(robot);
   }
   void acquire_lease(PeerId robot) {
-    ASSERT_TRUE(station.acquire_lease(robot, get_name(robot), get_lease_id(robot)));
+    station.acquire_lease(robot, get_name(robot), get_lease_id(robot));
   }
   void observe_robot(PeerId robot) {
     ASSERT_TRUE(station.set_observing(robot, get_name(robot), true));
@@ -299,12 +301,57 @@ TEST_F(OperatorStationTest, SwitchToObservedRobotAcquiresAtOnceAndReleasesPrevio
 TEST_F(OperatorStationTest, SecondTakeoverOfRobotWaitsForReleaseOfFirst) {
   drive_robot(kFirst);
   station.release_lease();
-  ASSERT_TRUE(station.acquire_lease(kFirst, "r1", LeaseId{9}));
+  station.acquire_lease(kFirst, "r1", LeaseId{9});
   receive_own_lease(kFirst);
   run_tick();
   EXPECT_THAT(take_requests(kFirst), testing::Each(Pair(testing::_, LeaseAction::release)));
   receive_status(kFirst);
   EXPECT_THAT(take_requests(kFirst), testing::Contains(Pair(1, LeaseAction::acquire)));
+}
+
+TEST_F(OperatorStationTest, EachTakeoverOfConnectedRobotStartsGreaterEpoch) {
+  observe_robot(kFirst);
+  observe_robot(kSecond);
+  std::map<PeerId, Epoch> epochs{{kFirst, 7}, {kSecond, 8}};
+  Epoch next_epoch = 9;
+  for (const PeerId robot : {kFirst, kSecond, kFirst}) {
+    host.events.clear();
+    acquire_lease(robot);
+    acquire_lease(robot);  // It continues that takeover.
+    std::erase_if(host.events, [](const Event& event) {
+      return std::holds_alternative<AccessChange>(event.detail);
+    });
+    EXPECT_THAT(host.events,
+                ElementsAre(Event{robot, next_epoch, Connected{}},
+                            Event{robot, epochs[robot], Reset{ResetReason::closed, true}}));
+    epochs[robot] = next_epoch++;
+  }
+}
+
+TEST_F(OperatorStationTest, TakeoverAfterPlannedMoveSendsNoCommandThroughOldGateway) {
+  const auto receive_moved_status = [this](LeaseStatus status) {
+    status.identity = {InstanceId{1}, InstallationId{1}};
+    receive_message(3, RelayedMessage{8, encode_control_message(status), "r1"});
+  };
+  endpoint.is_responsive = true;
+  drive_robot(kFirst);
+  const std::string message(20'000, 'm');
+  ASSERT_TRUE(station.send_commands(kFirst, std::array{to_payload(message)},
+                                    {.channel = 3, .lifetime = 2s, .token = 1}));
+  ASSERT_TRUE(send_command(kFirst));
+  receive_moved_status(
+      {.lease_id = get_lease_id(kFirst), .remaining_time = 3s, .operator_name = "a"});
+  ASSERT_TRUE(send_command(kFirst));
+  ASSERT_EQ(endpoint.messages.back().link, 1);
+
+  station.release_lease();
+  receive_moved_status({});
+  station.acquire_lease(kFirst, "r1", LeaseId{9});
+  receive_moved_status(
+      {.term = 1, .lease_id = LeaseId{9}, .remaining_time = 3s, .operator_name = "a"});
+
+  ASSERT_TRUE(send_command(kFirst));
+  EXPECT_EQ(endpoint.messages.back().link, 3);
 }
 
 TEST_F(OperatorStationTest, ResetOfReleasedRobotFollowsOutcomeOfItsLastCommand) {
@@ -433,6 +480,11 @@ TEST_F(OperatorStationTest, RefusesMoreRobotsThanAGatewayServes) {
     ASSERT_TRUE(station.set_observing(PeerId{robot}, get_name(PeerId{robot}), true));
   }
   EXPECT_THAT(get_error(station.set_observing(PeerId{5000}, "r5000", true)), HasSubstr("at most"));
+  acquire_lease(PeerId{5000});
+  EXPECT_EQ(get_access(PeerId{5000}).lease, AccessState::pending);
+  EXPECT_THAT(get_error(station.set_observing(PeerId{5000}, "r5000", true)), HasSubstr("at most"));
+  ASSERT_TRUE(station.set_observing(kFirst, "r1", false));
+  EXPECT_TRUE(station.set_observing(PeerId{5001}, "r5001", true));
 }
 
 }  // namespace

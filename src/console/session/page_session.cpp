@@ -296,8 +296,10 @@ void PageSession::update_state(Robot& robot, const Event& event) {
     state.epoch = event.epoch;
     state.is_reachable = true;
   } else if (const auto* const reset = std::get_if<Reset>(&event.detail)) {
-    state.epoch = 0;
-    state.is_reachable = false;
+    if (event.epoch == state.epoch) {  // A takeover's Connected precedes the observation's Reset.
+      state.epoch = 0;
+      state.is_reachable = false;
+    }
     flush_gap(robot);
     output_.push_record(ResetNotice{state.robot_name, event.epoch, reset->reason});
   } else {

@@ -87,7 +87,8 @@ void PortSet::handle_event(Event event, std::string_view peer_name) {
   const PeerId peer = event.peer;
   if (peer == selected_peer_ && std::holds_alternative<Connected>(event.detail)) {
     selected_epoch_ = event.epoch;
-  } else if (peer == selected_peer_ && std::holds_alternative<Reset>(event.detail)) {
+  } else if (peer == selected_peer_ && event.epoch == selected_epoch_ &&
+             std::holds_alternative<Reset>(event.detail)) {
     selected_epoch_ = 0;
   }
   // The outcomes of a port's datagrams can follow the end of their peer's selection.

@@ -88,7 +88,11 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
                    has_one_robot_ ? ipc::PeerKind::leased_robot : ipc::PeerKind::chosen_robots,
                    [this](PeerId peer) { return Peer{get_robot(peer).name}; },
                    has_one_robot_ ? nullptr : this))
-        .and_then([&] { return has_one_robot_ ? acquire_lease(kOnlyPeer) : Result<void>{}; });
+        .map([&] {
+          if (has_one_robot_) {
+            acquire_lease(kOnlyPeer);
+          }
+        });
   }
 
   void handle_readable(std::uint64_t token) override {
@@ -130,9 +134,8 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
       }
       const PeerId peer = entry->second;
       if (action == acquire_lease) {
-        return this->acquire_lease(peer);
-      }
-      if (action != observe && station_.find_robot(peer) == nullptr) {
+        this->acquire_lease(peer);
+      } else if (action != observe && station_.find_robot(peer) == nullptr) {
         ports_.handle_event({peer, 0, AccessChange{}}, robot_name);
       } else if (action == release_lease) {
         station_.release_lease(peer);
@@ -253,9 +256,9 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
     return robot != nullptr && robot->get_link() != nullptr ? robot->get_link()->id : LinkId{};
   }
 
-  [[nodiscard]] Result<void> acquire_lease(PeerId peer) {
-    return station_.acquire_lease(peer, get_robot(peer).name,
-                                  takeover::LeaseId{driver::SystemRandomSource{}.draw_integer()});
+  void acquire_lease(PeerId peer) {
+    station_.acquire_lease(peer, get_robot(peer).name,
+                           takeover::LeaseId{driver::SystemRandomSource{}.draw_integer()});
   }
 
   void follow_event(const Event& event) {

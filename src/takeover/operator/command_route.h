@@ -16,6 +16,12 @@ class CommandRoute {
  public:
   /// In a planned move, the old link stays in use until release_previous_link.
   void set_link(Link& link, bool is_planned_move);
+  /// Forgets the previous takeover's commands. The old gateway knows no later lease, and would drop
+  /// that one's commands.
+  void start_takeover() {
+    previous_link_ = nullptr;
+    substreams_.clear();
+  }
   /// Returns true if this call ends the use of the old link. Its gateway then needs a LeaseRequest,
   /// which overtakes no command.
   [[nodiscard]] bool release_previous_link();

@@ -9,29 +9,31 @@ OperatorStation::OperatorStation(StationConfig config, api::InternalStation& end
   add_new_links();
 }
 
-Result<RobotClient*> OperatorStation::add_robot(PeerId robot, std::string_view name) {
-  if (robots_.size() >= kMaxRobotCount && !robots_.contains(robot)) {
-    return make_error("an operator observes at most {} robots", kMaxRobotCount);
-  }
+RobotClient& OperatorStation::add_robot(PeerId robot, std::string_view name) {
   RobotClient& client = robots_.try_emplace(robot, context_, robot, name).first->second;
-  return robots_by_name_[std::string{name}] = &client;
+  robots_by_name_[std::string{name}] = &client;
+  return client;
 }
 
-Result<void> OperatorStation::acquire_lease(PeerId robot, std::string_view name, LeaseId lease_id) {
-  return add_robot(robot, name).map([&](RobotClient* client) {
-    if (const PeerId previous = std::exchange(driven_robot_, robot); previous != robot) {
-      release_lease(previous);
-    }
-    context_.endpoint.set_observing_only(false);
-    client->acquire_lease(lease_id);
-  });
+void OperatorStation::acquire_lease(PeerId robot, std::string_view name, LeaseId lease_id) {
+  if (const PeerId previous = std::exchange(driven_robot_, robot); previous != robot) {
+    release_lease(previous);
+  }
+  context_.endpoint.set_observing_only(false);
+  add_robot(robot, name).acquire_lease(lease_id);
 }
 
 Result<void> OperatorStation::set_observing(PeerId robot, std::string_view name,
                                             bool is_observing) {
-  return add_robot(robot, name).map([&](RobotClient* client) {
-    client->set_observing(is_observing);
-  });
+  const auto is_other_observation = [robot](const auto& entry) {
+    return entry.first != robot && entry.second.get_access().observation != AccessState::none;
+  };
+  if (is_observing && robots_.size() >= kMaxRobotCount &&
+      std::ranges::count_if(robots_, is_other_observation) >= std::ptrdiff_t{kMaxRobotCount}) {
+    return make_error("an operator observes at most {} robots", kMaxRobotCount);
+  }
+  add_robot(robot, name).set_observing(is_observing);
+  return {};
 }
 
 void OperatorStation::release_lease(std::optional<PeerId> robot) {

@@ -17,7 +17,7 @@ class OperatorStation {
 
   /// Each passes the robot's AccessChange to the host, even if that is the same as before.
   /// This one also releases any other robot. `lease_id` must be random.
-  [[nodiscard]] Result<void> acquire_lease(PeerId robot, std::string_view name, LeaseId lease_id);
+  void acquire_lease(PeerId robot, std::string_view name, LeaseId lease_id);
   [[nodiscard]] Result<void> set_observing(PeerId robot, std::string_view name, bool is_observing);
   /// Releases `robot`, or whichever one it drives.
   void release_lease(std::optional<PeerId> robot = std::nullopt);
@@ -51,7 +51,7 @@ class OperatorStation {
   [[nodiscard]] PeerId get_driven_robot() const { return driven_robot_; }
 
  private:
-  [[nodiscard]] Result<RobotClient*> add_robot(PeerId robot, std::string_view name);
+  [[nodiscard]] RobotClient& add_robot(PeerId robot, std::string_view name);
   [[nodiscard]] Link& get_link(PeerId gateway);
   void add_new_links();
   void handle_grant_answer(const Link& link, const GrantAnswer& answer);

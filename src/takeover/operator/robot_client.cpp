@@ -66,6 +66,9 @@ void RobotClient::acquire_lease(LeaseId lease_id) {
     failure_.clear();
     logged_reason_.clear();
     has_waited_for_holder_ = is_lease_forbidden_ = false;
+    if (events_.get_epoch() != 0) {
+      start_epoch();
+    }
   }
   update_access(true);
   if (find_takeover()->lease.is_querying()) {
@@ -205,15 +208,19 @@ bool RobotClient::follow_robot(Link& link, TimePoint send_time, Epoch epoch,
   }
   robot_link_ = &link;
   if (!is_connected) {
-    StationConfig& config = context_.config;
-    config.latest_epoch = std::max(epoch, config.latest_epoch + 1);
-    config.store_epoch(config.latest_epoch);
-    events_.write_connected(config.latest_epoch);
-    unblock_senders();
+    start_epoch();
   }
   update_stream(now, status, is_own);
   record_arrival(now);
   return true;
+}
+
+void RobotClient::start_epoch() {
+  StationConfig& config = context_.config;
+  config.latest_epoch = std::max(robot_epoch_, config.latest_epoch + 1);
+  config.store_epoch(config.latest_epoch);
+  events_.write_connected(config.latest_epoch);
+  unblock_senders();
 }
 
 void RobotClient::update_stream(TimePoint now, const LeaseStatus& status, bool is_own) {
@@ -510,6 +517,7 @@ void RobotClient::update_access(bool is_forced) {
     context_.timeout = std::min(context_.timeout, lookup_end);
   } else if (events_.is_reachable() && check_route(now).empty()) {
     takeover->lease.start_acquiring();
+    route_.start_takeover();
     locator_.skip_silent_links();
     send_requests();
   }

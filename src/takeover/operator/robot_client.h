@@ -93,6 +93,8 @@ class RobotClient {
   /// status is outdated or from another robot.
   [[nodiscard]] bool follow_robot(Link& link, TimePoint send_time, Epoch epoch,
                                   const LeaseStatus& status);
+  /// Gives the applications an epoch above all earlier ones, of any robot.
+  void start_epoch();
   void update_stream(TimePoint now, const LeaseStatus& status, bool is_own);
   void apply_status(TimePoint now, TimePoint send_time, LeaseStatus status);
   void end_connection(const Reset& reset);

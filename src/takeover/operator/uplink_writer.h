@@ -15,11 +15,16 @@ class UplinkWriter {
   void write_event(const EventDetail& detail) {
     host_.write_event({peer_, epoch_, detail}, robot_name_);
   }
+  /// Ends an open epoch as a planned move does, so that its readers lose no queued datagram.
   void write_connected(Epoch epoch) {
-    epoch_ = epoch;
+    const Epoch previous = std::exchange(epoch_, epoch);
+    const bool was_reachable = std::exchange(is_reachable_, true);
     next_sequence_ = 0;
-    is_reachable_ = true;
     write_event(Connected{});
+    if (previous != 0) {
+      host_.write_event({peer_, previous, Reset{ResetReason::closed, true}}, robot_name_);
+      set_reachability(was_reachable);
+    }
   }
   void write_reset(const Reset& reset) {
     write_event(reset);
