@@ -1,13 +1,11 @@
 #include "bindings/preload/datagram.h"
 
-#include <linux/sockios.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <cstring>
 
 #include "bindings/preload/interposition.h"
-#include "bindings/preload/process_settings.h"
 #include "runtime/io/clock.h"
 
 namespace mpdgram::preload {
@@ -25,11 +23,6 @@ Value load_value(const std::byte* data) {
 
 }  // namespace
 
-void enable_arrival_times(int descriptor) {
-  timespec time{};
-  call_kernel(SYS_ioctl, descriptor, SIOCGSTAMPNS, &time);
-}
-
 bool Datagram::receive_from(int descriptor, int flags) {
   iovec buffer{data_.data(), data_.size()};
   message_ = {.msg_name = &source_,
@@ -46,55 +39,16 @@ bool Datagram::receive_from(int descriptor, int flags) {
   return size >= 0;
 }
 
-std::byte* Datagram::find_control_data(int level, int type) {
-  for (cmsghdr* item = CMSG_FIRSTHDR(&message_); item != nullptr;
-       item = CMSG_NXTHDR(&message_, item)) {
-    if (item->cmsg_level == level && item->cmsg_type == type) {
-      return reinterpret_cast<std::byte*>(CMSG_DATA(item));
-    }
-  }
-  return nullptr;
-}
-
-Duration Datagram::measure_queue_time(int descriptor) {
-  // The kernel does not store the time in the socket if the program has asked for it.
-  timespec time{};
-  if (const std::byte* const data = find_control_data(SOL_SOCKET, SCM_TIMESTAMP)) {
-    const auto coarse_time = load_value<timeval>(data);
-    time = {coarse_time.tv_sec, coarse_time.tv_usec * 1000};
-  } else if (const std::byte* const exact = find_control_data(SOL_SOCKET, SCM_TIMESTAMPNS)) {
-    time = load_value<timespec>(exact);
-  } else if (const std::byte* const times = find_control_data(SOL_SOCKET, SCM_TIMESTAMPING)) {
-    time = load_value<timespec>(times);
-  } else {
-    call_kernel(SYS_ioctl, descriptor, SIOCGSTAMPNS, &time);
-  }
-  const Duration queue_time = io::read_system_clock(CLOCK_REALTIME) - io::to_duration(time);
-  return time.tv_sec == 0 ? Duration{} : std::max(queue_time, Duration{});
-}
-
-bool Datagram::is_expired(int descriptor, const receipts::Header& header, Duration margin) {
-  if ((header.flags & receipts::Header::kIsNotice) != 0) {
-    return false;
-  }
-  const Duration lifetime = std::chrono::microseconds{header.remaining_us.value()};
-  margin = std::min(margin, lifetime / 2);
-  if (const std::uint64_t clock_id = header.clock_id.value();
-      clock_id != 0 && clock_id == get_settings().clock_id) {
-    return io::read_host_time() + margin >= TimePoint{Duration{header.deadline_ns.value()}};
-  }
-  return measure_queue_time(descriptor) + margin >= lifetime;
-}
-
 bool Datagram::remove_headers(int descriptor, Duration margin) {
   const std::span data{data_.data(), size_};
   if (!receipts::decode_header(data)) {
     return true;
   }
-  std::byte* const gro_data = find_control_data(IPPROTO_UDP, kUdpGro);
+  std::byte* const gro_data = find_control_data(message_, IPPROTO_UDP, kUdpGro);
   const std::size_t segment_size =
       gro_data == nullptr ? size_ : std::max<std::size_t>(load_value<int>(gro_data), kHeaderSize);
   offset_ = size_ = kHeaderSize;
+  first_payload_size_ = std::min(segment_size, data.size()) - kHeaderSize;
   bool has_live_segment = false;
   for (std::size_t start = 0; start < data.size() && segment_count_ < kMaxSegmentCount;
        start += segment_size) {
@@ -104,14 +58,15 @@ bool Datagram::remove_headers(int descriptor, Duration margin) {
     if (!header || (has_live_segment && segment.size() == kHeaderSize)) {
       continue;
     }
-    const bool has_expired = is_expired(descriptor, *header, margin);
+    const Deadline deadline = compute_deadline(descriptor, message_, *header);
+    const bool has_expired = io::read_host_time() >= deadline.subtract_margin(margin);
     if (!has_expired) {
       const auto payload = segment.subspan(kHeaderSize);
       std::memmove(data_.data() + size_, payload.data(), payload.size());
       size_ += payload.size();
       has_live_segment = true;
     }
-    segments_[segment_count_++] = {*header, has_expired, get_size()};
+    segments_[segment_count_++] = {*header, deadline, has_expired, get_size()};
   }
   if (gro_data != nullptr) {
     const auto payload_size = static_cast<int>(segment_size - kHeaderSize);
@@ -125,7 +80,8 @@ std::uint64_t Datagram::get_token_prefix() const {
   return load_value<std::uint64_t>(token) ^ load_value<std::uint64_t>(token + 8);
 }
 
-std::size_t Datagram::copy_to(msghdr& message) const {
+std::size_t Datagram::copy_to(mmsghdr& entry, int flags) const {
+  msghdr& message = entry.msg_hdr;
   std::size_t copied_size = 0;
   for (const iovec& buffer : std::span{message.msg_iov, message.msg_iovlen}) {
     if (const std::size_t size = std::min(buffer.iov_len, get_size() - copied_size); size > 0) {
@@ -139,7 +95,26 @@ std::size_t Datagram::copy_to(msghdr& message) const {
   }
   message.msg_flags = message_.msg_flags | (copied_size < get_size() ? MSG_TRUNC : 0);
   copy_control_messages(message);
+  entry.msg_len = (flags & MSG_TRUNC) != 0 ? get_size() : copied_size;
   return copied_size;
+}
+
+void Datagram::copy_from(const msghdr& message, std::size_t size, socklen_t name_capacity) {
+  offset_ = size_ = segment_count_ = 0;
+  for (const iovec& buffer : std::span{message.msg_iov, message.msg_iovlen}) {
+    const std::size_t part_size = std::min(buffer.iov_len, size - size_);
+    std::copy_n(static_cast<const std::byte*>(buffer.iov_base), part_size, data_.data() + size_);
+    size_ += part_size;
+  }
+  source_ = {};
+  message_.msg_namelen = message.msg_name != nullptr ? message.msg_namelen : 0;
+  std::copy_n(static_cast<const std::byte*>(message.msg_name),
+              std::min(name_capacity, message_.msg_namelen),
+              reinterpret_cast<std::byte*>(&source_));
+  message_.msg_controllen = message.msg_controllen;
+  std::copy_n(static_cast<const std::byte*>(message.msg_control), message.msg_controllen,
+              control_.data());
+  message_.msg_flags = message.msg_flags;
 }
 
 /// Truncates like the kernel's put_cmsg.

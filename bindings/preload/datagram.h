@@ -7,8 +7,7 @@
 #include <cstddef>
 #include <span>
 
-#include "base/receipt_format.h"
-#include "mpdgram/clock.h"
+#include "bindings/preload/deadline.h"
 
 namespace mpdgram::preload {
 
@@ -18,9 +17,6 @@ union SocketName {
   sockaddr_in ipv4;
   sockaddr generic;
 };
-
-/// Makes the kernel record when the packets of a socket arrive. The program cannot observe that.
-void enable_arrival_times(int descriptor);
 
 /// The result of one recvmsg call, in buffers that the program cannot see. It has several segments
 /// if the program has enabled UDP_GRO.
@@ -32,6 +28,7 @@ class Datagram {
   /// A part that a channel has sent with a header.
   struct Segment {
     receipts::Header header;
+    Deadline deadline;
     bool is_expired;
     std::size_t payload_end;  ///< In the data that remains after remove_headers.
   };
@@ -39,13 +36,16 @@ class Datagram {
   /// Calls recvmsg with `flags`, without blocking. Returns false with errno if that fails.
   [[nodiscard]] bool receive_from(int descriptor, int flags);
   /// If the datagram is from a channel, removes its headers, and the segments with less than
-  /// `margin` left until their deadlines. At most half of a segment's remaining lifetime at the
-  /// daemon counts as margin. Returns false if no segment remains.
+  /// `margin` left until their deadlines. Returns false if no segment remains.
   [[nodiscard]] bool remove_headers(int descriptor, Duration margin);
-  /// Fills `message` as recvmsg would. Returns the number of bytes that fit into its buffers.
-  std::size_t copy_to(msghdr& message) const;
+  /// Fills `entry` as recvmmsg would with `flags`. Returns the number of bytes that fit into it.
+  std::size_t copy_to(mmsghdr& entry, int flags) const;
+  /// Reverses a copy_to that has returned `size`. The result has no segments.
+  void copy_from(const msghdr& message, std::size_t size, socklen_t name_capacity);
 
   [[nodiscard]] std::size_t get_size() const { return size_ - offset_; }
+  /// Returns the size of the first segment without its header, also if it has expired.
+  [[nodiscard]] std::size_t get_first_payload_size() const { return first_payload_size_; }
   [[nodiscard]] const SocketName& get_source() const { return source_; }
   /// Is empty unless the datagram is from a channel.
   [[nodiscard]] std::span<const Segment> get_segments() const {
@@ -55,15 +55,13 @@ class Datagram {
   [[nodiscard]] std::uint64_t get_token_prefix() const;
 
  private:
-  [[nodiscard]] std::byte* find_control_data(int level, int type);
-  [[nodiscard]] Duration measure_queue_time(int descriptor);
-  [[nodiscard]] bool is_expired(int descriptor, const receipts::Header& header, Duration margin);
   void copy_control_messages(msghdr& message) const;
 
   msghdr message_;
   SocketName source_;
   std::size_t offset_;  ///< Of the first byte in `data_` that the program gets.
   std::size_t size_;
+  std::size_t first_payload_size_;
   std::size_t segment_count_;
   alignas(cmsghdr) std::array<std::byte, 4096> control_;
   std::array<std::byte, 65536> data_;

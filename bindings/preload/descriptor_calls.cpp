@@ -7,7 +7,8 @@
 #include <array>
 #include <cstdarg>
 
-#include "bindings/preload/datagram.h"
+#include "bindings/preload/deadline.h"
+#include "bindings/preload/epoll_registry.h"
 #include "bindings/preload/interposition.h"
 #include "bindings/preload/receiver.h"
 #include "bindings/preload/udp_socket.h"
@@ -25,6 +26,12 @@ template <typename Descriptor>
 Descriptor add_descriptor(Descriptor descriptor) {
   invalidate_descriptor(descriptor);
   return descriptor;
+}
+
+template <typename Descriptor>
+Descriptor add_duplicate(long descriptor, Descriptor duplicate) {
+  copy_epoll_instance(descriptor, duplicate);
+  return add_descriptor(duplicate);
 }
 
 bool is_duplication(long command) { return command == F_DUPFD || command == F_DUPFD_CLOEXEC; }
@@ -66,14 +73,13 @@ std::optional<ssize_t> filter_syscall(long number, const SyscallArguments& words
   }
 }
 
-bool creates_descriptor(long number, const SyscallArguments& words) {
+bool duplicates_descriptor(long number, const SyscallArguments& words) {
 #ifdef SYS_dup2
   if (number == SYS_dup2) {
     return true;
   }
 #endif
-  return number == SYS_socket || number == SYS_dup || number == SYS_dup3 ||
-         number == kPidfdGetfdNumber ||
+  return number == SYS_dup || number == SYS_dup3 ||
          (number == SYS_fcntl && is_duplication(static_cast<int>(words[1])));
 }
 
@@ -89,14 +95,16 @@ MPDGRAM_INTERPOSE(int, socket, (int family, int type, int protocol)) {
   return descriptor;
 }
 
-MPDGRAM_INTERPOSE(int, dup, (int descriptor)) { return add_descriptor(next_dup(descriptor)); }
+MPDGRAM_INTERPOSE(int, dup, (int descriptor)) {
+  return add_duplicate(descriptor, next_dup(descriptor));
+}
 
 MPDGRAM_INTERPOSE(int, dup2, (int descriptor, int target)) {
-  return add_descriptor(next_dup2(descriptor, target));
+  return add_duplicate(descriptor, next_dup2(descriptor, target));
 }
 
 MPDGRAM_INTERPOSE(int, dup3, (int descriptor, int target, int flags)) {
-  return add_descriptor(next_dup3(descriptor, target, flags));
+  return add_duplicate(descriptor, next_dup3(descriptor, target, flags));
 }
 
 MPDGRAM_INTERPOSE(int, pidfd_getfd, (int process, int descriptor, unsigned flags)) {
@@ -108,7 +116,7 @@ MPDGRAM_INTERPOSE(int, fcntl, (int descriptor, int command, ...)) {
   va_start(arguments, command);
   const int result = next_fcntl(descriptor, command, va_arg(arguments, void*));
   va_end(arguments);
-  return is_duplication(command) ? add_descriptor(result) : result;
+  return is_duplication(command) ? add_duplicate(descriptor, result) : result;
 }
 
 extern "C" [[gnu::visibility("default"), gnu::alias("fcntl")]] int wrap_fcntl64(
@@ -134,7 +142,10 @@ MPDGRAM_INTERPOSE(long, syscall, (long number, ...)) {
   if (number == SYS_recvmsg && result >= 0) {
     invalidate_passed_descriptors(*to_pointer<msghdr>(words[1]));
   }
-  return creates_descriptor(number, words) ? add_descriptor(result) : result;
+  if (number == SYS_socket || number == kPidfdGetfdNumber) {
+    return add_descriptor(result);
+  }
+  return duplicates_descriptor(number, words) ? add_duplicate(words[0], result) : result;
 }
 
 long call_kernel_with_words(long number, long first, long second, long third, long fourth,

@@ -15,9 +15,10 @@ struct ProcessSettings {
   std::array<std::uint16_t, program::kMaxPortCount> ports{};  ///< Unused elements are 0.
   std::array<char, 6 * program::kMaxPortCount> port_list{};   ///< The text of `ports`.
   std::string_view library_path;
-  std::uint64_t clock_id = 0;  ///< See io::read_clock_id.
 };
 
 [[nodiscard]] const ProcessSettings& get_settings();
+/// Returns true if `clock_id`, a result of io::read_clock_id, is that of this process.
+[[nodiscard]] bool is_own_clock(std::uint64_t clock_id);
 
 }  // namespace mpdgram::preload

@@ -12,9 +12,12 @@
 #include <bit>
 #include <climits>
 #include <cstdarg>
+#include <functional>
 #include <span>
 
+#include "bindings/preload/epoll_registry.h"
 #include "bindings/preload/interposition.h"
+#include "bindings/preload/latest_wait.h"
 #include "bindings/preload/queue_reader.h"
 #include "runtime/io/clock.h"
 
@@ -24,56 +27,43 @@ namespace {
 constexpr short kReadEvents = POLLIN | POLLRDNORM;
 
 /// A peek would consume a pending error, and after a shutdown a read never blocks.
-bool has_error_or_shutdown(const UdpSocket& socket) {
+bool can_inspect_queue(const UdpSocket& socket) {
   pollfd request{socket.get_descriptor(), POLLRDHUP, 0};
   timespec timeout{};
-  return call_kernel(SYS_ppoll, &request, 1, &timeout, nullptr) != 0;
+  return call_kernel(SYS_ppoll, &request, 1, &timeout, nullptr) == 0 && !has_peek_offset(socket);
 }
 
-struct QueueHead {
-  ssize_t size = -1;  ///< Of the next datagram, or -1 if there is none or it cannot be inspected.
-  bool was_emptied = false;  ///< The queue had only expired datagrams.
-};
-
-QueueHead inspect_queue(const UdpSocket& socket) {
+/// Takes a socket that the kernel has reported as readable. See QueueReader::report_readiness.
+bool confirm_readiness(const UdpSocket& socket, bool can_withdraw_event) {
   const ErrnoGuard errno_guard;
-  if (has_error_or_shutdown(socket) || has_peek_offset(socket)) {
-    return {};
-  }
-  QueueReader reader{socket};
-  const ssize_t size = reader.peek_size();
-  return {size, size < 0 && reader.has_discarded()};
-}
-
-/// Takes a socket that the kernel has reported as readable. Returns false if it no longer is.
-bool confirm_readiness(const std::optional<UdpSocket>& socket) {
-  if (!socket) {
+  if (!can_inspect_queue(socket)) {
+    socket.report_uninspected_event();
     return true;
   }
-  // An inspection takes three system calls, which a socket without a channel should not pay.
-  const bool is_readable =
-      socket->get_state().plain_inode == socket->get_inode() || !inspect_queue(*socket).was_emptied;
-  socket->set_readiness(is_readable ? Readiness::reported : Readiness::unknown);
-  return is_readable;
+  return QueueReader{socket}.report_readiness(can_withdraw_event);
 }
 
-/// Repeats `wait(remaining_time)` for as long as `filter(ready_count)` removes all of its events.
-/// `timeout` is negative if there is none.
+/// Repeats `wait(remaining_time)` for as long as `filter(ready_count, end_time)` removes all of its
+/// events. `timeout` is negative if there is none.
 int wait_for_events(Duration timeout, auto wait, auto filter) {
-  const TimePoint start_time = timeout > Duration{} ? io::read_host_time() : TimePoint{};
+  TimePoint end_time = timeout < Duration{} ? kNever : kDistantPast;
+  if (timeout > Duration{}) {
+    end_time = io::read_host_time() + timeout;
+  }
   for (Duration remaining_time = timeout;;) {
     const int ready_count = wait(remaining_time);
     if (ready_count <= 0) {
       return ready_count;
     }
-    if (const int confirmed_count = filter(ready_count); confirmed_count > 0) {
+    if (const int confirmed_count = filter(ready_count, end_time); confirmed_count > 0) {
       return confirmed_count;
     }
-    if (timeout >= Duration{}) {
-      remaining_time = timeout - (io::read_host_time() - start_time);
-      if (remaining_time <= Duration{}) {
+    if (end_time != kNever) {
+      const TimePoint now = io::read_host_time();
+      if (now >= end_time) {
         return 0;
       }
+      remaining_time = end_time - now;
     }
   }
 }
@@ -99,14 +89,34 @@ int wait_for_events(const timespec* timeout, auto wait, auto filter) {
                          filter);
 }
 
-int filter_poll_events(std::span<pollfd> requests, int ready_count) {
-  for (pollfd& request : requests) {
-    if ((request.revents & kReadEvents) != 0 && !confirm_readiness(find_udp_socket(request.fd))) {
-      request.revents &= ~kReadEvents;
-      ready_count -= request.revents == 0 ? 1 : 0;
+auto make_poll_filter(std::span<pollfd> requests) {
+  return [=](int ready_count, TimePoint end_time) {
+    bool has_socket = false;
+    for (pollfd& request : requests) {
+      const auto socket =
+          (request.revents & kReadEvents) != 0 ? find_udp_socket(request.fd) : std::nullopt;
+      has_socket |= socket.has_value();
+      if (socket && !confirm_readiness(*socket, true)) {
+        request.revents &= ~kReadEvents;
+        ready_count -= request.revents == 0 ? 1 : 0;
+      }
     }
+    if (has_socket) {
+      Wait wait{end_time};
+      for (const pollfd& request : requests) {
+        wait.add_request(request.fd, request.events);
+      }
+      wait.record_as_latest();
+    }
+    return ready_count;
+  };
+}
+
+/// Calls `handle_descriptor` for each bit of `word`, which has `index` in an fd_set.
+void visit_descriptors(fd_mask word, std::size_t index, auto handle_descriptor) {
+  for (auto bits = static_cast<unsigned long>(word); bits != 0; bits &= bits - 1) {
+    handle_descriptor(static_cast<int>(index * NFDBITS) + std::countr_zero(bits));
   }
-  return ready_count;
 }
 
 /// The three sets of a call of select, which it overwrites with its result.
@@ -129,24 +139,49 @@ class SelectSets {
     has_result_ = true;
   }
 
-  int filter_events(int ready_count) {
-    for (int first_descriptor = 0; fd_mask & word : get_words(sets_.front())) {
-      for (auto bits = static_cast<unsigned long>(word); bits != 0; bits &= bits - 1) {
-        const int index = std::countr_zero(bits);
-        const auto socket = find_udp_socket(first_descriptor + index);
-        if (socket && !is_repeatable_) {
-          socket->set_readiness(Readiness::reported);
-        } else if (!confirm_readiness(socket)) {
-          word ^= static_cast<fd_mask>(1UL << index);
+  int filter_events(int ready_count, TimePoint end_time) {
+    bool has_socket = false;
+    // The kernel has written at least the words that hold its events.
+    for (int index = 0, unseen_count = ready_count; sets_.front() != nullptr && unseen_count > 0;
+         ++index) {
+      for (fd_set* const set : sets_) {
+        const fd_mask word = set != nullptr ? get_word(*set, index) : 0;
+        unseen_count -= std::popcount(static_cast<unsigned long>(word));
+      }
+      fd_mask& word = get_word(*sets_.front(), index);
+      visit_descriptors(word, index, [&](int descriptor) {
+        const auto socket = find_udp_socket(descriptor);
+        has_socket |= socket.has_value();
+        if (socket && !confirm_readiness(*socket, is_repeatable_)) {
+          word ^= static_cast<fd_mask>(1UL << descriptor % NFDBITS);
           --ready_count;
         }
-      }
-      first_descriptor += NFDBITS;
+      });
+    }
+    if (has_socket) {
+      record_wait(end_time);
     }
     return ready_count;
   }
 
  private:
+  /// A set may be larger than its type.
+  static fd_mask& get_word(fd_set& set, int index) {
+    return reinterpret_cast<fd_mask*>(&set)[index];
+  }
+
+  void record_wait(TimePoint end_time) const {
+    constexpr std::array<short, 3> kEvents{POLLIN, POLLOUT, POLLPRI};
+    Wait wait{is_repeatable_ ? end_time : kDistantPast};
+    for (std::size_t set = 0; set < sets_.size(); ++set) {
+      for (std::size_t index = 0; index < get_words(sets_[set]).size(); ++index) {
+        visit_descriptors(requests_[set].fds_bits[index], index,
+                          [&](int descriptor) { wait.add_request(descriptor, kEvents[set]); });
+      }
+    }
+    wait.record_as_latest();
+  }
+
   [[nodiscard]] std::span<fd_mask> get_words(fd_set* set) const {
     return set == nullptr ? std::span<fd_mask>{} : std::span{set->fds_bits, word_count_};
   }
@@ -158,87 +193,35 @@ class SelectSets {
   std::array<fd_set, 3> requests_;
 };
 
-/// Finds the socket of an epoll event, which has only the program's data. A colliding entry
-/// replaces an earlier one, whose events are then not filtered.
-class EpollRegistry {
- public:
-  /// `socket` is nothing if events with `data` must not be filtered.
-  void set_socket(int epoll_descriptor, std::uint64_t data, std::optional<UdpSocket> socket) {
-    Entry& entry = get_entry(epoll_descriptor, data);
-    const std::uint64_t key = make_key(epoll_descriptor, data);
-    if (socket) {
-      const std::uint64_t value = std::uint64_t{socket->get_inode()} << 32U |
-                                  static_cast<std::uint32_t>(socket->get_descriptor());
-      entry.value = value;
-      entry.masked_key = key ^ value;
-    } else if ((entry.masked_key ^ entry.value) == key) {
-      entry.value = 0;
-    }
+bool confirm_epoll_event(const EpollRegistration& registration) {
+  const UdpSocket& socket = registration.socket;
+  if (read_socket_inode(socket.get_descriptor()) != socket.get_inode()) {
+    socket.report_uninspected_event();
+    return true;
   }
+  // A program that misses a one-shot event would never rearm it.
+  return confirm_readiness(socket, !registration.is_one_shot);
+}
 
-  int filter_events(int epoll_descriptor, epoll_event* events, int ready_count) {
+auto make_epoll_filter(int epoll_descriptor, epoll_event* events) {
+  return [=](int ready_count, TimePoint end_time) {
+    const ErrnoGuard errno_guard;
     int confirmed_count = 0;
     for (epoll_event event : std::span{events, static_cast<std::size_t>(ready_count)}) {
-      if ((event.events & kReadEvents) != 0 &&
-          !confirm_readiness(find_socket(epoll_descriptor, event.data.u64))) {
-        event.events &= ~kReadEvents;
+      if (const auto registration = (event.events & kReadEvents) != 0
+                                        ? find_epoll_registration(epoll_descriptor, event.data.u64)
+                                        : std::nullopt) {
+        event.events &= confirm_epoll_event(*registration) ? ~0U : ~std::uint32_t{kReadEvents};
+        Wait wait{end_time};
+        wait.add_request(epoll_descriptor, POLLIN);
+        wait.record_as_latest();
       }
       if (event.events != 0) {
         events[confirmed_count++] = event;
       }
     }
     return confirmed_count;
-  }
-
- private:
-  /// The mask makes a concurrent update look like another key.
-  struct Entry {
-    std::atomic<std::uint64_t> masked_key;
-    std::atomic<std::uint64_t> value;  ///< The inode number and the descriptor, or 0.
   };
-  static constexpr unsigned kIndexBitCount = 12;
-  static constexpr std::uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
-
-  static std::uint64_t make_key(int epoll_descriptor, std::uint64_t data) {
-    return (data + static_cast<std::uint64_t>(epoll_descriptor) * kHashMultiplier) *
-           kHashMultiplier;
-  }
-  Entry& get_entry(int epoll_descriptor, std::uint64_t data) {
-    return entries_[make_key(epoll_descriptor, data) >> (64 - kIndexBitCount)];
-  }
-  std::optional<UdpSocket> find_socket(int epoll_descriptor, std::uint64_t data) {
-    const Entry& entry = get_entry(epoll_descriptor, data);
-    const std::uint64_t value = entry.value;
-    if (value == 0 || (entry.masked_key ^ value) != make_key(epoll_descriptor, data)) {
-      return std::nullopt;
-    }
-    const auto socket = find_udp_socket(static_cast<int>(value & UINT32_MAX));
-    return socket && socket->get_inode() == value >> 32U ? socket : std::nullopt;
-  }
-
-  std::array<Entry, 1U << kIndexBitCount> entries_{};
-};
-
-constinit EpollRegistry epoll_registry;
-
-auto make_epoll_filter(int epoll_descriptor, epoll_event* events) {
-  return [=](int ready_count) {
-    return epoll_registry.filter_events(epoll_descriptor, events, ready_count);
-  };
-}
-
-/// Corrects the `size` that FIONREAD has returned for `socket`.
-void filter_next_size(const UdpSocket& socket, int& size) {
-  const QueueHead head = inspect_queue(socket);
-  if (head.size >= 0) {
-    size = static_cast<int>(head.size);
-    socket.set_readiness(Readiness::reported);
-  } else if (head.was_emptied) {
-    size = 0;
-    if (socket.get_readiness() == Readiness::reported) {
-      socket.set_readiness(Readiness::revoked);
-    }
-  }
 }
 
 }  // namespace
@@ -246,7 +229,7 @@ void filter_next_size(const UdpSocket& socket, int& size) {
 MPDGRAM_INTERPOSE(int, poll, (pollfd * requests, nfds_t count, int timeout_ms)) {
   return wait_for_events(
       timeout_ms, [&](int time_ms) { return next_poll(requests, count, time_ms); },
-      [&](int ready_count) { return filter_poll_events(std::span(requests, count), ready_count); });
+      make_poll_filter({requests, count}));
 }
 
 MPDGRAM_INTERPOSE(int, ppoll,
@@ -254,7 +237,11 @@ MPDGRAM_INTERPOSE(int, ppoll,
                    const sigset_t* signals)) {
   return wait_for_events(
       timeout, [&](const timespec* time) { return next_ppoll(requests, count, time, signals); },
-      [&](int ready_count) { return filter_poll_events(std::span(requests, count), ready_count); });
+      make_poll_filter({requests, count}));
+}
+
+int call_original_ppoll(pollfd* requests, nfds_t count, const timespec* timeout) {
+  return next_ppoll(requests, count, timeout, nullptr);
 }
 
 MPDGRAM_EXPORT(int, poll_chk, "__poll_chk",
@@ -277,8 +264,12 @@ MPDGRAM_INTERPOSE(int, select,
     sets.restore_requests();
     return next_select(count, readers, writers, errors, timeout);
   };
-  return wait_for_events(Duration{-1}, wait,
-                         [&](int ready_count) { return sets.filter_events(ready_count); });
+  return wait_for_events(Duration{-1}, wait, [&](int ready_count, TimePoint end_time) {
+    if (timeout != nullptr && timeout->tv_sec <= INT_MAX) {
+      end_time = io::read_host_time() + io::to_duration({timeout->tv_sec, timeout->tv_usec * 1000});
+    }
+    return sets.filter_events(ready_count, end_time);
+  });
 }
 
 MPDGRAM_INTERPOSE(int, pselect,
@@ -289,26 +280,28 @@ MPDGRAM_INTERPOSE(int, pselect,
     sets.restore_requests();
     return next_pselect(count, readers, writers, errors, time, signals);
   };
-  return wait_for_events(timeout, wait,
-                         [&](int ready_count) { return sets.filter_events(ready_count); });
+  return wait_for_events(timeout, wait, std::bind_front(&SelectSets::filter_events, &sets));
+}
+
+MPDGRAM_INTERPOSE(int, epoll_create, (int size)) {
+  const int descriptor = next_epoll_create(size);
+  add_epoll_instance(descriptor);
+  return descriptor;
+}
+
+MPDGRAM_INTERPOSE(int, epoll_create1, (int flags)) {
+  const int descriptor = next_epoll_create1(flags);
+  add_epoll_instance(descriptor);
+  return descriptor;
 }
 
 MPDGRAM_INTERPOSE(int, epoll_ctl,
                   (int epoll_descriptor, int operation, int descriptor, epoll_event* event)) {
   const int result = next_epoll_ctl(epoll_descriptor, operation, descriptor, event);
-  if (result != 0) {
-    return result;
+  if (result == 0 && operation != EPOLL_CTL_DEL) {
+    set_epoll_registration(epoll_descriptor, descriptor, *event);
   }
-  const auto socket = find_udp_socket(descriptor);
-  if (socket) {
-    socket->set_in_epoll(operation != EPOLL_CTL_DEL && (event->events & kReadEvents) != 0);
-  }
-  if (operation != EPOLL_CTL_DEL) {
-    // A program that misses a one-shot event would never rearm it.
-    epoll_registry.set_socket(epoll_descriptor, event->data.u64,
-                              (event->events & EPOLLONESHOT) == 0 ? socket : std::nullopt);
-  }
-  return 0;
+  return result;
 }
 
 MPDGRAM_INTERPOSE(int, epoll_wait,
@@ -343,9 +336,10 @@ MPDGRAM_INTERPOSE(int, ioctl, (int descriptor, unsigned long request, ...)) {
   void* const argument = va_arg(arguments, void*);
   va_end(arguments);
   const int result = next_ioctl(descriptor, request, argument);
-  if (result == 0 && request == FIONREAD && *static_cast<int*>(argument) > 0) {
-    if (const auto socket = find_udp_socket(descriptor)) {
-      filter_next_size(*socket, *static_cast<int*>(argument));
+  if (result == 0 && request == FIONREAD) {
+    const ErrnoGuard errno_guard;
+    if (const auto socket = find_udp_socket(descriptor); socket && can_inspect_queue(*socket)) {
+      *static_cast<int*>(argument) = QueueReader{*socket}.report_size();
     }
   }
   return result;

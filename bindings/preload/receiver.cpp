@@ -2,7 +2,6 @@
 
 #include <poll.h>
 #include <pthread.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <climits>
@@ -11,6 +10,7 @@
 
 #include "bindings/preload/datagram.h"
 #include "bindings/preload/interposition.h"
+#include "bindings/preload/latest_wait.h"
 #include "bindings/preload/queue_reader.h"
 #include "runtime/io/clock.h"
 
@@ -44,9 +44,11 @@ class ReceiveCall {
     const int previous_errno = errno;
     while (read_queue() && wait_for_datagram()) {
     }
-    socket_.set_readiness(filled_count_ > 0 && (flags_ & MSG_PEEK) != 0 ? Readiness::reported
-                                                                        : Readiness::unknown);
     if (filled_count_ == 0) {
+      // EAGAIN tells the program that the datagram is gone, and an error may have been its event.
+      if (errno == EAGAIN || (errno != EINTR && !socket_.get_report().is_description())) {
+        socket_.set_report({});
+      }
       return -1;
     }
     errno = previous_errno;
@@ -56,14 +58,25 @@ class ReceiveCall {
  private:
   /// Returns true if the queue is empty, and the call should wait for another datagram.
   bool read_queue() {
-    QueueReader reader{socket_};
-    while (filled_count_ < messages_.size()) {
-      mmsghdr& message = messages_[filled_count_];
-      const ssize_t size = reader.read_datagram(message.msg_hdr, flags_ & ~MSG_WAITFORONE);
-      if (size < 0) {
+    while (true) {
+      QueueReader reader{socket_};
+      const bool should_wait = fill_messages(reader);
+      const std::size_t expired_count =
+          messages_.size() > 1 ? reader.remove_expired_messages(flags_) : 0;
+      filled_count_ -= expired_count;
+      if (expired_count == 0 || filled_count_ > 0) {
+        return should_wait;
+      }
+    }
+  }
+
+  /// Returns the result for read_queue.
+  bool fill_messages(QueueReader& reader) {
+    do {
+      if (!reader.read_datagram(messages_[filled_count_], flags_ & ~MSG_WAITFORONE,
+                                messages_.size() - filled_count_ - 1)) {
         return errno == EAGAIN && may_block(reader);
       }
-      message.msg_len = size;
       ++filled_count_;
       wait_start_.reset();
       if (timeout_ != nullptr) {  // Like the kernel, which checks it only after a datagram.
@@ -73,27 +86,29 @@ class ReceiveCall {
           break;
         }
       }
-    }
+    } while (filled_count_ < messages_.size() && !reader.is_batch_complete());
     return false;
   }
 
   [[nodiscard]] bool may_block(const QueueReader& reader) const {
     // A channel's datagram would expire while it waits for the rest of a batch.
-    if ((flags_ & MSG_DONTWAIT) != 0 || reader.has_read_channel() ||
+    if ((flags_ & MSG_DONTWAIT) != 0 || reader.has_read_channel() || reader.has_conflict() ||
         (filled_count_ > 0 && (flags_ & MSG_WAITFORONE) != 0)) {
       return false;
     }
-    const Readiness readiness = socket_.get_readiness();
-    return readiness != Readiness::revoked &&
-           (readiness != Readiness::reported || !reader.has_discarded());
+    const Report report = socket_.get_report();
+    return !report.is_revoked || (report.kind != Report::Kind::datagram && socket_.is_blocking());
   }
 
   /// Waits in a peek, so that the kernel applies O_NONBLOCK, SO_RCVTIMEO, SA_RESTART and shutdown.
   /// Returns true if a datagram has arrived.
   bool wait_for_datagram() {
-    if (!wait_start_) {
+    const bool is_first_wait = !wait_start_;
+    if (is_first_wait) {
       wait_start_ = io::read_host_time();
-    } else if (!wait_for_rest_of_timeout()) {
+    }
+    if (socket_.get_report().is_revoked ? !Wait::resume_latest(socket_, read_timeout_end())
+                                        : !is_first_wait && !wait_for_rest_of_timeout()) {
       return false;
     }
     SocketName source{};
@@ -114,23 +129,22 @@ class ReceiveCall {
     return false;
   }
 
-  /// An expired datagram must not restart SO_RCVTIMEO. Returns false with errno when that ends.
-  [[nodiscard]] bool wait_for_rest_of_timeout() const {
+  /// Returns when SO_RCVTIMEO ends the wait.
+  [[nodiscard]] TimePoint read_timeout_end() const {
     timeval value{};
     socklen_t size = sizeof(value);
     getsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_RCVTIMEO, &value, &size);
     const Duration timeout =
         io::to_duration({std::min<time_t>(value.tv_sec, INT_MAX), value.tv_usec * 1000});
-    if (timeout == Duration{}) {
-      return true;
-    }
-    const Duration remaining_time = *wait_start_ + timeout - io::read_host_time();
-    timespec wait_time = io::to_timespec(std::max(remaining_time, Duration{}));
+    return timeout == Duration{} ? kNever : *wait_start_ + timeout;
+  }
+
+  /// An expired datagram must not restart SO_RCVTIMEO. Returns false with errno when that ends.
+  [[nodiscard]] bool wait_for_rest_of_timeout() const {
+    const TimePoint end_time = read_timeout_end();
     pollfd request{socket_.get_descriptor(), POLLIN, 0};
-    const long ready_count =
-        remaining_time > Duration{} ? call_kernel(SYS_ppoll, &request, 1, &wait_time, nullptr) : 0;
-    errno = ready_count == 0 ? EAGAIN : errno;
-    return ready_count > 0;
+    return end_time == kNever || !socket_.is_blocking() ||
+           wait_for_first_request({&request, 1}, end_time);
   }
 
   UdpSocket socket_;

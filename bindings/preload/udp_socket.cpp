@@ -1,5 +1,6 @@
 #include "bindings/preload/udp_socket.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -24,7 +25,7 @@ constexpr std::uint32_t kUnclassified = 0;
 constexpr std::uint32_t kBeingClassified = UINT32_MAX - 1;
 constexpr std::uint32_t kOtherFile = UINT32_MAX;
 
-constexpr std::size_t kSocketStateCount = 4096;
+constexpr std::size_t kSocketStateCount = 65536;
 constexpr int kMaxSpinCount = 4096;
 /// A waiter takes the lock from a stopped or killed holder after about 0.25 s. It counts its
 /// sleeps, because a clock would also count a pause of the whole host.
@@ -32,7 +33,7 @@ constexpr int kMaxSleepCount = 2500;
 constexpr timespec kLockRetryInterval = io::to_timespec(std::chrono::microseconds{50});
 
 /// By descriptor. Higher descriptors are classified at each use.
-constinit std::array<std::atomic<std::uint32_t>, 65536> descriptor_cache{};
+constinit std::array<std::atomic<std::uint32_t>, kMaxDescriptorCount> descriptor_cache{};
 constinit std::atomic<SocketState*> socket_states = nullptr;
 /// Used if the shared mapping fails.
 constinit std::array<SocketState, kSocketStateCount> private_socket_states{};
@@ -108,7 +109,7 @@ std::optional<UdpSocket> find_udp_socket(int descriptor) {
   if (value == kOtherFile || value == kUnclassified) {
     return std::nullopt;
   }
-  return UdpSocket{descriptor, value, get_socket_states()[value % kSocketStateCount]};
+  return UdpSocket{descriptor, value};
 }
 
 void invalidate_descriptor(long descriptor) {
@@ -117,23 +118,30 @@ void invalidate_descriptor(long descriptor) {
   }
 }
 
-void UdpSocket::set_readiness(Readiness readiness) const {
-  if (readiness != Readiness::unknown || state_->readiness >> 8U == inode_) {
-    state_->readiness.store(std::uint64_t{inode_} << 8U | static_cast<std::uint8_t>(readiness),
-                            std::memory_order_relaxed);
+UdpSocket::UdpSocket(int descriptor, std::uint32_t inode)
+    : descriptor_(descriptor),
+      inode_(inode),
+      state_(&get_socket_states()[inode % kSocketStateCount]) {}
+
+bool UdpSocket::is_blocking() const {
+  const ErrnoGuard errno_guard;
+  return (call_kernel(SYS_fcntl, descriptor_, F_GETFL) & O_NONBLOCK) == 0;
+}
+
+Report UdpSocket::get_report() const {
+  const auto entry = state_->report_entry.load(std::memory_order_relaxed);
+  return entry.inode == inode_ ? entry.report : Report{};
+}
+
+void UdpSocket::set_report(Report report) const {
+  if (report.kind != Report::Kind::none || get_report().kind != Report::Kind::none) {
+    state_->report_entry.store({inode_, report}, std::memory_order_relaxed);
   }
 }
 
-Readiness UdpSocket::get_readiness() const {
-  const std::uint64_t value = state_->readiness.load(std::memory_order_relaxed);
-  const auto readiness = value >> 8U == inode_ ? static_cast<Readiness>(value) : Readiness::unknown;
-  return readiness == Readiness::unknown && state_->epoll_inode == inode_ ? Readiness::reported
-                                                                          : readiness;
-}
-
-void UdpSocket::set_in_epoll(bool is_in_epoll) const {
-  if (is_in_epoll || state_->epoll_inode == inode_) {
-    state_->epoll_inode = is_in_epoll ? inode_ : 0;
+void UdpSocket::report_uninspected_event() const {
+  if (!get_report().is_description()) {
+    set_report({Report::Kind::readable});
   }
 }
 

@@ -4,40 +4,43 @@
 #include <cstdint>
 #include <optional>
 
+#include "bindings/preload/report.h"
+#include "mpdgram/clock.h"
+
 namespace mpdgram::preload {
 
-/// What the program has been told of a socket's queue since its latest receive call.
-enum class Readiness : std::uint8_t {
-  unknown,
-  reported,  ///< A datagram is queued, so the program may count on a receive call not to block.
-  revoked,   ///< As `reported`, but the library has since discarded that datagram.
-};
+/// The size of the tables by descriptor.
+inline constexpr std::size_t kMaxDescriptorCount = 65536;
 
 /// Shared by the descriptors of one socket, also across fork. Sockets whose inode numbers collide
 /// in the table share a state, which is why its values name their socket.
 struct alignas(32) SocketState {
-  std::atomic<std::uint64_t> readiness;     ///< The inode number, times 256, plus a Readiness.
+  struct alignas(8) ReportEntry {
+    std::uint32_t inode = 0;
+    Report report;
+  };
+
+  std::atomic<ReportEntry> report_entry;
+  std::atomic<TimePoint> revocation_time;   ///< Of the report.
   std::atomic<std::uint64_t> peeked_token;  ///< See Datagram::get_token_prefix.
-  std::atomic<std::uint32_t> epoll_inode;   ///< Of the socket, while an epoll instance has it.
-  /// Of the socket, if the latest datagram that the program has read was from no channel.
-  std::atomic<std::uint32_t> plain_inode;
   std::atomic<bool> is_locked;
 };
 
 /// A descriptor of a socket that a channel may send to.
 class UdpSocket {
  public:
-  UdpSocket(int descriptor, std::uint32_t inode, SocketState& state)
-      : descriptor_(descriptor), inode_(inode), state_(&state) {}
+  UdpSocket(int descriptor, std::uint32_t inode);
 
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
   [[nodiscard]] std::uint32_t get_inode() const { return inode_; }
   [[nodiscard]] SocketState& get_state() const { return *state_; }
+  /// Returns false with O_NONBLOCK. Keeps errno.
+  [[nodiscard]] bool is_blocking() const;
 
-  void set_readiness(Readiness readiness) const;
-  [[nodiscard]] Readiness get_readiness() const;
-  /// epoll does not name the descriptors that it reports, so they all count as `reported`.
-  void set_in_epoll(bool is_in_epoll) const;
+  [[nodiscard]] Report get_report() const;
+  void set_report(Report report) const;
+  /// Records that the program gets a read event, whatever the queue contains.
+  void report_uninspected_event() const;
 
  private:
   int descriptor_;
@@ -52,7 +55,7 @@ void invalidate_descriptor(long descriptor);
 /// Returns 0 if `descriptor` is no socket.
 [[nodiscard]] std::uint32_t read_socket_inode(int descriptor);
 
-/// Keeps other threads and forked processes from taking a datagram between a peek and its removal.
+/// Keeps other threads and forked processes from changing the queue or the Report during a call.
 /// It is held only around calls that do not block.
 class QueueLock {
  public:

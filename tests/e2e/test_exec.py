@@ -41,6 +41,15 @@ const [port, path] = process.argv.slice(1);
 require("dgram").createSocket("udp4").bind(Number(port), "127.0.0.1")
     .on("message", data => require("fs").appendFileSync(path, data));
 """
+SLOW_READER = """
+import select, socket, sys, time
+receiver = socket.socket(type=socket.SOCK_DGRAM)
+receiver.bind(("127.0.0.1", int(sys.argv[1])))
+select.select([receiver], [], [])
+print("readable", flush=True)
+time.sleep(3)
+print("received", receiver.recv(2000), flush=True)
+"""
 PYTHON_COMMAND = [sys.executable, "-c", PYTHON_READER, "{port}", "{output}"]
 READERS = {
     "python": PYTHON_COMMAND,
@@ -130,6 +139,25 @@ def test_paused_program_reads_no_late_datagram(fleet: Fleet, mpdgram_binary: Pat
                          *(("expired", payload) for payload in stale_payloads)}
     wait_until(lambda: channel.collect_receipts() >= expected_receipts, "all receipts arrive")
     assert channel.collect_receipts() == expected_receipts
+
+
+def test_blocking_read_outlasts_the_datagram_that_select_has_reported(
+        fleet: Fleet, mpdgram_binary: Path, channel: MockChannel) -> None:
+    reader = fleet.start_process("reader", mpdgram_binary, "exec", "--", sys.executable, "-c",
+                                 SLOW_READER, channel.port)
+
+    def send_until_logged(payload: bytes, lifetime_ns: int, *texts: str) -> None:
+        def has_text() -> bool:
+            channel.send_datagram(payload, lifetime_ns)
+            return any(text in reader.read_log() for text in texts)
+
+        wait_until(has_text, f"the reader prints one of {texts}")
+
+    send_until_logged(b"expires", 500_000_000, "readable")
+    wait_until(lambda: any(kind == "expired" for kind, _ in channel.collect_receipts()) or
+               "received" in reader.read_log(), "the reader calls recv")
+    send_until_logged(b"live", 60 * 10**9, "received", "BlockingIOError")
+    assert "received" in reader.read_log()
 
 
 def test_wrapped_program_gives_delivered_and_gaps_and_plain_socket_gives_forwarded(

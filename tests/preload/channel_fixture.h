@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -55,6 +56,12 @@ inline std::string receive_text(int descriptor, int flags = 0, std::size_t capac
   std::string text(capacity, '\0');
   const ssize_t size = recv(descriptor, text.data(), text.size(), flags);
   return size < 0 ? strerrorname_np(errno) : text.substr(0, size);
+}
+
+inline int read_next_size(int descriptor) {
+  int size = -1;
+  EXPECT_EQ(ioctl(descriptor, FIONREAD, &size), 0);
+  return size;
 }
 
 /// Plays a channel with receipts. A datagram's token is the start of its payload.

@@ -123,12 +123,11 @@ TEST_P(WaitFunctionTest, BlockingReadFailsIfReportedDatagramHasExpired) {
   EXPECT_THAT(take_receipts(), ElementsAre("expired stale"));
 }
 
-TEST_P(WaitFunctionTest, BlockingReadFailsIfSocketOfOtherTrafficGetsExpiredDatagram) {
+TEST_P(WaitFunctionTest, ExpiredDatagramIsNotReportedAfterOtherTraffic) {
   daemon.send_to(application, "other");
   ASSERT_EQ(receive_text(descriptor), "other");
   send_datagram("old", kExpired);
-  ASSERT_EQ(wait_until_readable(-1), 1);
-  EXPECT_EQ(receive_text(descriptor), "EAGAIN");
+  EXPECT_EQ(wait_until_readable(0), 0);
 }
 
 TEST_P(WaitFunctionTest, LeavesPendingErrorToProgram) {
@@ -148,12 +147,6 @@ INSTANTIATE_TEST_SUITE_P(All, WaitFunctionTest,
                                          "epoll_edge"),
                          [](const auto& parameter) { return parameter.param; });
 
-int read_next_size(int descriptor) {
-  int size = -1;
-  EXPECT_EQ(ioctl(descriptor, FIONREAD, &size), 0);
-  return size;
-}
-
 TEST_F(ChannelTest, FionreadReturnsSizeOfNextLivePayload) {
   send_datagram("old", kExpired);
   EXPECT_EQ(read_next_size(descriptor), 0);
@@ -167,6 +160,15 @@ TEST_F(ChannelTest, BlockingReadFailsIfFionreadHasDiscardedReportedDatagram) {
   pollfd request{descriptor, POLLIN, 0};
   expire_after([&] { return poll(&request, 1, 0) == 1; });
   EXPECT_EQ(read_next_size(descriptor), 0);
+  EXPECT_EQ(receive_text(descriptor), "EAGAIN");
+}
+
+TEST_F(ChannelTest, BlockingReadFailsAfterSelectWithLargeSet) {
+  std::array<fd_set, 2> readers{};
+  FD_SET(descriptor, readers.data());
+  timeval timeout{};
+  send_datagram("old", kExpired);
+  EXPECT_EQ(select(2 * FD_SETSIZE, readers.data(), nullptr, nullptr, &timeout), 1);
   EXPECT_EQ(receive_text(descriptor), "EAGAIN");
 }
 
@@ -184,7 +186,7 @@ TEST_F(ChannelTest, OneShotEventIsReportedAndItsReadDoesNotBlock) {
   epoll_event event{EPOLLIN | EPOLLONESHOT, {.fd = descriptor}};
   ASSERT_EQ(epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event), 0);
   send_datagram("old", kExpired);
-  EXPECT_EQ(epoll_wait(epoll_descriptor, &event, 1, -1), 1);
+  EXPECT_EQ(epoll_wait(epoll_descriptor, &event, 1, 0), 1);
   EXPECT_EQ(receive_text(descriptor), "EAGAIN");
   close(epoll_descriptor);
 }

@@ -1,7 +1,10 @@
+#include <linux/net_tstamp.h>
 #include <netinet/udp.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <csignal>
 #include <future>
 
 #include "preload/channel_fixture.h"
@@ -100,7 +103,7 @@ TEST_P(ReceiveFunctionTest, ReturnsOnlyLivePayloadAndReportsBoth) {
   const auto result = receive_from(descriptor);
   EXPECT_EQ(errno, EDOM);
   EXPECT_THAT(result, testing::Pair(3, "new....."));
-  EXPECT_THAT(take_receipts(), UnorderedElementsAre("expired too old!", "read new"));
+  EXPECT_THAT(take_receipts(), ElementsAre("expired too old!", "read new"));
 }
 
 TEST_P(ReceiveFunctionTest, LeavesBufferUnchangedIfAllHaveExpired) {
@@ -295,23 +298,87 @@ TEST_F(ChannelTest, FiltersEachSegmentOfCoalescedDatagram) {
   EXPECT_THAT(take_receipts(), UnorderedElementsAre("read one", "expired two", "read 3"));
 }
 
-TEST_F(ChannelTest, UsesArrivalTimeIfDaemonHasAnotherClock) {
-  ++clock_id;
-  for (const int option : {0, SO_TIMESTAMP, SO_TIMESTAMPNS}) {
-    if (option != 0) {
-      application.set_option(SOL_SOCKET, option, 1);
-    }
-    // The kernel enables arrival times asynchronously, and until then reports the current time.
-    do {
-      send_datagram("stale", 20ms);
-      std::this_thread::sleep_for(30ms);
-    } while (receive_text(descriptor, MSG_DONTWAIT) != "EAGAIN");
-    EXPECT_EQ(take_receipts().back(), "expired stale");
-    receipts::Header header = make_header("new", kLive);
-    header.deadline_ns = 0;
-    daemon.send_to(application, encode_datagram(header, "new"));
-    EXPECT_EQ(receive_text(descriptor), "new");
+/// Has the name and the value of a timestamp option that the program sets.
+class ArrivalTimeTest : public ChannelTest,
+                        public testing::WithParamInterface<std::pair<int, int>> {};
+
+TEST_P(ArrivalTimeTest, DecidesIfDaemonHasAnotherClock) {
+  const auto [option, value] = GetParam();
+  if (option != 0 && setsockopt(descriptor, SOL_SOCKET, option, &value, sizeof(value)) != 0) {
+    GTEST_SKIP() << "the kernel or the emulator lacks the option";
   }
+  ++clock_id;
+  // The kernel enables arrival times asynchronously, and until then may report the current time.
+  const auto repeat_until = [&](Duration lifetime, std::string_view expected_text) {
+    for (int attempt_count = 0; attempt_count < 200; ++attempt_count) {
+      receipts::Header header = make_header("data", lifetime);
+      header.deadline_ns = 0;
+      daemon.send_to(application, encode_datagram(header, "data"));
+      std::this_thread::sleep_for(30ms);
+      if (receive_text(descriptor, MSG_DONTWAIT) == expected_text) {
+        return take_receipts().back();
+      }
+    }
+    return std::string{};
+  };
+  EXPECT_EQ(repeat_until(20ms, "EAGAIN"), "expired data");
+  EXPECT_EQ(repeat_until(kLive, "data"), "read data");
+  send_datagram("stale", 20ms);
+  send_datagram("new");
+  std::this_thread::sleep_for(30ms);
+  EXPECT_EQ(receive_text(descriptor), "new");
+}
+
+constexpr int kSoftwareFlags = SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
+constexpr int kHardwareFlags = SOF_TIMESTAMPING_RX_HARDWARE | SOF_TIMESTAMPING_RAW_HARDWARE;
+INSTANTIATE_TEST_SUITE_P(
+    All, ArrivalTimeTest,
+    testing::Values(std::pair{0, 0}, std::pair{SO_TIMESTAMP, 1}, std::pair{SO_TIMESTAMPNS, 1},
+                    std::pair{SO_TIMESTAMP_NEW, 1}, std::pair{SO_TIMESTAMPNS_NEW, 1},
+                    std::pair{SO_TIMESTAMPING, kSoftwareFlags},
+                    std::pair{SO_TIMESTAMPING_NEW, kSoftwareFlags},
+                    std::pair{SO_TIMESTAMPING, kHardwareFlags},
+                    std::pair{SO_TIMESTAMPING, kHardwareFlags | SOF_TIMESTAMPING_RX_SOFTWARE},
+                    std::pair{SO_TIMESTAMPING_NEW, kHardwareFlags | SOF_TIMESTAMPING_RX_SOFTWARE}));
+
+TEST_F(ChannelTest, DeadlineBeyondLifetimeShowsAnotherClockWithSameId) {
+  receipts::Header header = make_header("stale", kLive);
+  header.remaining_us = 10'000;
+  daemon.send_to(application, encode_datagram(header, "stale"));
+  std::this_thread::sleep_for(20ms);
+  EXPECT_EQ(receive_text(descriptor, MSG_DONTWAIT), "EAGAIN");
+}
+
+TEST_F(ChannelTest, BatchOmitsDatagramThatExpiresDuringCall) {
+  // The handler of a page fault pauses the call when it copies the last datagram.
+  static void* page = nullptr;
+  page = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  struct sigaction action {};
+  struct sigaction previous_action {};
+  action.sa_handler = [](int /*signal*/) {
+    mprotect(page, 1, PROT_READ | PROT_WRITE);
+    std::this_thread::sleep_for(120ms);
+  };
+  ASSERT_EQ(sigaction(SIGSEGV, &action, &previous_action), 0);
+  std::array<std::array<char, 8>, 2> texts{};
+  std::array<iovec, 3> buffers{{{texts[0].data(), 8}, {texts[1].data(), 8}, {page, 8}}};
+  std::array<sockaddr_in, 3> sources{};
+  std::array<mmsghdr, 3> messages{};
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    messages[index].msg_hdr = {&sources[index], sizeof(sockaddr_in), &buffers[index], 1};
+  }
+  send_datagram("stale", 100ms);
+  receipt_socket.send_to(application, "plain");
+  send_datagram("new");
+  const int count = recvmmsg(descriptor, messages.data(), messages.size(), 0, nullptr);
+  sigaction(SIGSEGV, &previous_action, nullptr);
+  // A pause of the host can also end the batch early.
+  const std::string last_text = count == 2 ? std::string(texts[1].data(), messages[1].msg_len)
+                                           : receive_text(descriptor, MSG_DONTWAIT);
+  EXPECT_EQ(std::string_view(texts[0].data(), messages[0].msg_len), "plain");
+  EXPECT_EQ(sources[0].sin_port, receipt_socket.address.sin_port);
+  EXPECT_EQ(last_text, "new");
+  EXPECT_THAT(take_receipts(), ElementsAre("expired stale", "read new"));
 }
 
 TEST_F(ChannelTest, AnswersIpv4SourceOfDualStackSocket) {
