@@ -71,7 +71,7 @@ function makeItem(type, id, members) {
 }
 
 function receiveFrame(id, caps, members) {
-  receiveRecords(makeItem("frame", id, { frameNumber: id, caps, ...members }));
+  receiveRecords(makeItem("frame", id, { frameNumber: id, pipelineDelay: 0, caps, ...members }));
 }
 
 function listRecords(type) {
@@ -117,6 +117,13 @@ test("a frame that is late after decoding is not shown, and needs no keyframe", 
   assert.deepEqual(listRecords("keyframeRequest"), []);
   time += 1000;
   assert.ok(video.getAgeMs() >= 1005);
+});
+
+test("a picture's age includes the delay of the robot's pipeline", () => {
+  const video = openRobot().subscribeVideo(1, { onFrame() {} });
+  receiveFrame(0, "video/x-vp8", { pipelineDelay: 2000 });
+  decoder.finishFrame();
+  assert.ok(video.getAgeMs() >= 2000 && video.getAgeMs() < 2010);
 });
 
 test("a slow decoder's queue is discarded", () => {

@@ -64,9 +64,12 @@ export class VideoSubscription {
     this.#channel = channel;
   }
 
-  /** Returns an upper bound of the present age of the latest picture, or Infinity. */
+  /** Returns an upper bound of the time since the capture of the latest picture, or Infinity. */
   getAgeMs() {
-    return this.#session.clock.getLatestTime() - (this.#shownItem?.captureTime ?? -Infinity);
+    const item = this.#shownItem;
+    return item === null
+      ? Infinity
+      : this.#session.clock.getLatestTime() - item.captureTime + item.pipelineDelay;
   }
 
   close() {

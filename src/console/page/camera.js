@@ -17,10 +17,8 @@ export class Camera {
   /** @type {Animation | null} */
   #markAnimation = null;
   #subscription;
-  /** @type {{isConcealed: boolean, pipelineDelayMs: number} | null} */
-  #latestFrame = null;
-  /** The greatest age at which a frame was drawn since the latest `update`. */
-  #maxAgeMs = 0;
+  /** @type {number | null} Of the latest frame. */
+  #pipelineDelayMs = null;
   #stallCause = "";
 
   /**
@@ -37,7 +35,7 @@ export class Camera {
     });
   }
 
-  /** Returns an upper bound of the picture's present age, or Infinity. */
+  /** Returns the age that the label shows, and that governs the mark and the commands. */
   getAgeMs() {
     return this.#subscription.getAgeMs();
   }
@@ -46,17 +44,15 @@ export class Camera {
   update(cause) {
     const ageMs = this.getAgeMs();
     const isFrozen = ageMs > FROZEN_AGE_MS;
-    if (this.#latestFrame !== null && (isFrozen || this.#maxAgeMs > 0)) {
-      const shownAgeMs = isFrozen ? ageMs : this.#maxAgeMs;
-      const text = formatDuration(shownAgeMs + this.#latestFrame.pipelineDelayMs);
-      setText(this.element, ".picture-age", `${text} old`);
+    if (this.#pipelineDelayMs !== null) {
+      setText(this.element, ".picture-age", `${formatDuration(ageMs)} old`);
+      if (isFrozen) {
+        this.element.dataset.state = "frozen";
+      }
     }
-    if (this.#latestFrame !== null && isFrozen) {
-      this.element.dataset.state = "frozen";
-    }
-    this.#maxAgeMs = 0;
-    setText(this.#frozenMark, "b", this.#latestFrame === null ? "No picture" : "Frozen");
-    setText(this.#frozenMark, ".frozen-cause", isFrozen ? cause || this.#stallCause : "");
+    setText(this.#frozenMark, "b", this.#pipelineDelayMs === null ? "No picture" : "Frozen");
+    const text = cause || this.#stallCause || this.#describePipelineDelay();
+    setText(this.#frozenMark, ".frozen-cause", isFrozen ? text : "");
   }
 
   close() {
@@ -64,21 +60,30 @@ export class Camera {
     this.#markAnimation?.cancel();
   }
 
+  /** Returns an empty string unless that delay takes most of the permitted age. */
+  #describePipelineDelay() {
+    const delayMs = this.#pipelineDelayMs ?? 0;
+    return delayMs > FROZEN_AGE_MS / 2
+      ? `The robot's camera and encoder take ${formatDuration(delayMs)}`
+      : "";
+  }
+
   /** @param {Frame} frame */
-  #drawFrame({ picture, ageMs, pipelineDelayMs, isConcealed }) {
+  #drawFrame({ picture, pipelineDelayMs, isConcealed }) {
     const { displayWidth, displayHeight } = picture;
     if (this.#canvas.width !== displayWidth || this.#canvas.height !== displayHeight) {
       Object.assign(this.#canvas, { width: displayWidth, height: displayHeight });
     }
     this.#context.drawImage(picture, 0, 0);
-    if (this.#latestFrame === null) {
+    if (this.#pipelineDelayMs === null) {
       setText(this.#frozenMark, "b", "Frozen");
     }
-    this.#latestFrame = { isConcealed, pipelineDelayMs };
-    this.#maxAgeMs = Math.max(this.#maxAgeMs, ageMs);
+    this.#pipelineDelayMs = pipelineDelayMs;
     this.#stallCause = "";
-    this.element.dataset.state = isConcealed ? "concealed" : "live";
-    this.#hideFrozenMark(FROZEN_AGE_MS - ageMs);
+    const remainingMs = FROZEN_AGE_MS - this.getAgeMs();
+    const freshState = isConcealed ? "concealed" : "live";
+    this.element.dataset.state = remainingMs < 0 ? "frozen" : freshState;
+    this.#hideFrozenMark(remainingMs);
   }
 
   /**
@@ -87,9 +92,12 @@ export class Camera {
    */
   #hideFrozenMark(durationMs) {
     this.#markAnimation?.cancel();
+    if (durationMs <= 0) {
+      return; // Even an empty animation would hide the mark until its start.
+    }
     this.#markAnimation = this.#frozenMark.animate(
       { opacity: [0, 1] },
-      { duration: Math.max(durationMs, 0), easing: "step-end", fill: "backwards" },
+      { duration: durationMs, easing: "step-end", fill: "backwards" },
     );
     this.#markAnimation.startTime = performance.now();
   }
