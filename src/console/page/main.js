@@ -17,6 +17,8 @@ import { Workspace } from "./workspace.js";
 
 /** A grant is useless without the private key, so it needs no safer storage. */
 const GRANT_STORAGE_KEY = "mpdgram-grant";
+/** Set from a sign-out until the person signs in, so that no reload or new tab signs in again. */
+const SIGN_OUT_STORAGE_KEY = "mpdgram-signed-out";
 const RETRY_DELAY_MS = 2000;
 /** A sign-on service is asked at half of the remaining validity, and at least this often. */
 const MAX_RENEWAL_DELAY_MS = 60_000;
@@ -38,6 +40,8 @@ class Application {
   #latestAttempt = Promise.resolve();
   /** Why the latest automatic renewal has failed. */
   #renewalError = "";
+  /** A sign-out aborts the attempts that were queued before it. */
+  #attemptController = new AbortController();
 
   /**
    * @param {Settings} settings
@@ -55,15 +59,16 @@ class Application {
       this.#dialog.show("renewal", this.#renewalError);
     // The tabs of a browser share one person's key, and so also renew and sign out together.
     const signOutChannel = new BroadcastChannel("mpdgram-sign-out");
-    signOutChannel.onmessage = () => this.#session?.connection.close();
+    signOutChannel.onmessage = () => this.#signOut();
     findElement(document, ".sign-out-button").onclick = () => {
+      localStorage.setItem(SIGN_OUT_STORAGE_KEY, "true");
       storeGrant(null);
       signOutChannel.postMessage(null);
-      this.#session?.connection.close();
+      this.#signOut();
     };
     addEventListener("storage", ({ key, newValue }) => {
       if (key === GRANT_STORAGE_KEY && newValue !== null) {
-        this.#queueGrant(newValue, false);
+        this.resumeSession();
       }
     });
     setInterval(() => this.#updateIdentity(), 500);
@@ -72,11 +77,25 @@ class Application {
   /** Signs in without the person's help, if that is possible. */
   resumeSession() {
     const grant = localStorage.getItem(GRANT_STORAGE_KEY);
-    if (grant === null && this.#settings.grantUrl === "") {
-      this.#dialog.show("signIn");
-    } else {
+    if (grant !== null || this.#canAskService()) {
       this.#queueGrant(grant, false);
+    } else if (this.#session === null) {
+      this.#dialog.show("signIn");
     }
+  }
+
+  /** Returns whether the page may get a grant without the person's request. */
+  #canAskService() {
+    return this.#settings.grantUrl !== "" && localStorage.getItem(SIGN_OUT_STORAGE_KEY) === null;
+  }
+
+  #signOut() {
+    this.#attemptController.abort();
+    this.#attemptController = new AbortController();
+    clearTimeout(this.#timer);
+    this.#session?.connection.close();
+    this.#interruptedRobot = null;
+    this.#dialog.show("signIn");
   }
 
   /**
@@ -84,15 +103,21 @@ class Application {
    * @param {boolean} isRequested Whether the person waits for the result.
    */
   #queueGrant(grant, isRequested) {
+    const { signal } = this.#attemptController;
     this.#latestAttempt = this.#latestAttempt.then(async () => {
       try {
-        await this.#applyGrant(grant ?? (await this.#fetchGrant()));
+        await this.#applyGrant(grant ?? (await this.#fetchGrant(signal)), signal);
+        signal.throwIfAborted();
         this.#renewalError = "";
         if (isRequested) {
+          localStorage.removeItem(SIGN_OUT_STORAGE_KEY);
           storeGrant(grant);
           this.#dialog.close();
         }
       } catch (error) {
+        if (signal.aborted) {
+          return;
+        }
         this.#handleFailure(/** @type {Error} */ (error), grant, isRequested);
       }
       this.#scheduleAttempt();
@@ -100,10 +125,11 @@ class Application {
     });
   }
 
-  async #fetchGrant() {
+  /** @param {AbortSignal} signOutSignal */
+  async #fetchGrant(signOutSignal) {
     const url = new URL(this.#settings.grantUrl);
     url.searchParams.set("key", this.#publicKey);
-    const signal = AbortSignal.timeout(FETCH_TIMEOUT_MS);
+    const signal = AbortSignal.any([signOutSignal, AbortSignal.timeout(FETCH_TIMEOUT_MS)]);
     const response = await fetch(url, { credentials: "include", cache: "no-store", signal }).catch(
       () => null,
     );
@@ -114,13 +140,21 @@ class Application {
     return response.text();
   }
 
-  /** @param {string} grant */
-  async #applyGrant(grant) {
+  /**
+   * @param {string} grant
+   * @param {AbortSignal} signOutSignal
+   */
+  async #applyGrant(grant, signOutSignal) {
+    signOutSignal.throwIfAborted();
     if (this.#session !== null) {
       await this.#session.connection.renewGrant(grant);
       return;
     }
     const connection = await connect({ grant, keyPair: this.#keyPair });
+    if (signOutSignal.aborted) {
+      connection.close();
+      return;
+    }
     const workspace = new Workspace(findElement(document, "main"), connection, this.#settings);
     this.#session = { connection, workspace };
     connection.onclose = (error) => this.#handleClose(workspace, error);
@@ -136,7 +170,7 @@ class Application {
   #scheduleAttempt() {
     clearTimeout(this.#timer);
     const hasStoredGrant = localStorage.getItem(GRANT_STORAGE_KEY) !== null;
-    const hasService = this.#settings.grantUrl !== "";
+    const hasService = this.#canAskService();
     if (this.#session === null ? hasStoredGrant || hasService : !hasStoredGrant && hasService) {
       const remainingMs = (this.#session?.connection.identity.expiryTime ?? 0) - Date.now();
       const delayMs = Math.min(Math.max(remainingMs / 2, RETRY_DELAY_MS), MAX_RENEWAL_DELAY_MS);
