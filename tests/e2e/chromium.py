@@ -1,4 +1,4 @@
-"""Drives a headless Chromium through its DevTools pipe. It can reach nothing but 127.0.0.1."""
+"""Drives Chromium through its DevTools pipe. It can reach nothing but 127.0.0.1."""
 
 import base64
 import json
@@ -13,7 +13,7 @@ from typing import Any
 from daemons import TIMEOUT_S, wait_until
 
 FLAGS = [
-    "--headless", "--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage", "--no-first-run",
+    "--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage", "--no-first-run",
     "--remote-debugging-pipe", "--window-size=1280,800", "--disable-background-networking",
     "--disable-component-update", "--disable-default-apps", "--disable-domain-reliability",
     "--disable-extensions", "--disable-sync", "--disable-breakpad", "--no-pings",
@@ -24,15 +24,17 @@ FLAGS = [
 
 
 class Chromium:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, display: str | None = None) -> None:
+        """It has a window on the X server `display`, and is headless without one."""
+        window_flags = ["--ozone-platform=x11", "--start-maximized"] if display else ["--headless"]
         self.socket, child_socket = socket.socketpair()
         with child_socket, open(directory / "chromium.output", "wb") as output:
             # Chromium reads descriptor 3 and writes descriptor 4.
             self.popen = subprocess.Popen(
                 ["sh", "-c", 'exec chromium "$@" 3<&0 4<&0 </dev/null', "sh", *FLAGS,
-                 f"--user-data-dir={directory / 'profile'}"],
+                 *window_flags, f"--user-data-dir={directory / 'profile'}"],
                 stdin=child_socket, stdout=output, stderr=output, start_new_session=True,
-                env={**os.environ, "HOME": str(directory)})
+                env={**os.environ, "HOME": str(directory), "DISPLAY": display or ""})
         self.buffer = b""
         self.call_count = 0
         self.exceptions: list[Any] = []  # Those that a page has not caught.

@@ -1,7 +1,6 @@
 """The console's page in Chromium, operated as a person would."""
 
 import contextlib
-import json
 import re
 import signal
 import socket
@@ -9,110 +8,13 @@ import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import pytest
 
 from chromium import Chromium, Tab
-from console_pages import create_certificate
+from console_site import BRAKE_COMMAND, CAMERA, MARKUP, PLUGIN_DIRECTORY, Site
 from daemons import Fleet, wait_until
-from grants import Issuer
-from local_clients import LIBRARY, ClientGroup
-
-COMMAND_CHANNEL = 2
-BRAKE_COMMAND = {"throttle": 0, "steering": 0, "brake": 1, "buttons": []}
-PLUGIN_DIRECTORY = LIBRARY.parent / "gstreamer-1.0"
-MARKUP = "<u>modem"
-CAMERA = ("videotestsrc is-live=true pattern=snow "
-          "! video/x-raw,format=I420,width=160,height=128,framerate=20/1 "
-          "! x264enc tune=zerolatency speed-preset=ultrafast bitrate=600 threads=1 "
-          "! mpdgramsink channel=10 send-slices=true lifetime=500")
-
-
-class Site:
-    """Two gateways, a console, and the robot r1 with a camera and a client for its commands."""
-
-    def __init__(self, fleet: Fleet, clients: ClientGroup, browser: Chromium,
-                 path_settings: str = "", uses_tls: bool = False) -> None:
-        self.fleet, self.clients, self.browser = fleet, clients, browser
-        self.issuer = Issuer()
-        issuers_path = fleet.directory / "issuers.txt"
-        issuers_path.write_text(f"dispatch {self.issuer.public_key}\n")
-        key = fleet.authorize_robot("r1")
-        self.gateways = [fleet.start_gateway("--workers=1", f"--issuers={issuers_path}", name=name)
-                         for name in ("gateway-0", "gateway-1")]
-        self.emulator, paths = fleet.start_emulator(
-            f'gateways = 2\n[[path]]\nname = "modem"\ndelay_ms = 2\n{path_settings}', self.gateways)
-        paths = [argument.replace("name=modem", f"name={MARKUP}") for argument in paths]
-        self.robot = fleet.start_robot(key, self.gateways, "--lease-ms=8000", *paths)
-        self.application = clients.attach_client(self.robot, [COMMAND_CHANNEL])
-        self.camera = fleet.start_process(
-            "camera", "gst-launch-1.0", f"--gst-plugin-path={PLUGIN_DIRECTORY}", *CAMERA.split(),
-            f"socket={self.robot.state_directory}")
-        address = fleet.allocate_address(socket.SOCK_STREAM)
-        tls_arguments = []
-        if uses_tls:
-            create_certificate(fleet.directory)
-            tls_arguments = [f"--certificate={fleet.directory}/tls.pem",
-                             f"--certificate-key={fleet.directory}/tls.key"]
-        self.console = fleet.start_process(
-            "console", fleet.binary, "console", f"--listen={address}", f"--issuers={issuers_path}",
-            f"--robots={fleet.robots_path}", f"--state-dir={fleet.directory / 'console'}",
-            "--workers=1", "--timeout-s=60", *tls_arguments,
-            *(f"--gateway={item.contact}" for item in self.gateways))
-        self.console.wait_for_log("started")
-        self.url = f"{'https' if uses_tls else 'http'}://{address}/"
-        self.tab = browser.open_tab(self.url)
-
-    def paste_grant(self, **claims: Any) -> None:
-        key = wait_until(lambda: self.tab.read_property("#public-key", "value"), "the key is shown")
-        self.tab.evaluate_script("document.querySelector('#grant').select()")
-        token = self.issuer.sign_grant("alice", key, **claims)
-        self.tab.call_method("Input.insertText", text=token)
-        self.tab.click_element(".submit-button")
-
-    def renew_grant(self, **claims: Any) -> None:
-        self.tab.click_element(".renew-button")
-        self.paste_grant(**claims)
-
-    def take_over_robot(self) -> None:
-        self.tab.wait_for_text(".camera[data-state=live] .picture-age", "old")
-        self.tab.click_element(".takeover-button")
-        self.tab.wait_for_text(".banner", "You are driving")
-
-    def take_commands(self) -> list[Any]:
-        self.application.poll()
-        commands = [json.loads(payload) for payload in self.application.get_payloads()]
-        self.application.datagrams.clear()
-        return commands
-
-    def drive_with_key(self, code: str, **expected: Any) -> None:
-        """Presses the key repeatedly, because a stall of the host can pause the commands."""
-        self.take_commands()
-
-        def press_key() -> bool:
-            commands = []
-            for is_pressed, duration_s in ((True, 0.5), (False, 0.1)):
-                self.tab.set_key(code, is_pressed)
-                end_time = time.monotonic() + duration_s
-                while time.monotonic() < end_time:
-                    commands += self.take_commands()
-                    time.sleep(0.01)
-            return {**BRAKE_COMMAND, "brake": 0, **expected} in commands
-
-        wait_until(press_key, f"the robot gets {expected}")
-
-    def wait_for_silence(self) -> None:
-        def is_silent() -> bool:
-            time.sleep(0.1)  # Within a command's lifetime.
-            counts.append(len(self.take_commands()))
-            return counts[-5:] == [0] * 5
-
-        counts: list[int] = []
-        wait_until(is_silent, "no command arrives")
-
-    def count_acquisitions(self) -> int:
-        return int(self.robot.read_log().count("alice acquired the lease"))
+from local_clients import ClientGroup
 
 
 @pytest.fixture
@@ -290,6 +192,99 @@ def test_banner_warns_while_the_robot_does_not_read_the_commands(
     assert site.tab.read_property(".is-driving") is None
     clients.wait_until(lambda: site.tab.read_property(".is-driving .banner[data-level=good]"),
                        "the warning ends")
+
+
+def test_old_picture_of_a_slow_pipeline_is_frozen_and_stops_the_commands(
+        fleet: Fleet, clients: ClientGroup, browser: Chromium) -> None:
+    camera = CAMERA.replace("lifetime=500", "lifetime=2000").replace(
+        "! x264enc", "! queue min-threshold-time=1300000000 max-size-time=3000000000 ! x264enc")
+    site = Site(fleet, clients, browser, camera=camera)
+    site.paste_grant()
+    site.tab.wait_for_text(".camera[data-state=frozen] .frozen-cause", "camera and encoder take 1.")
+    site.tab.click_element(".takeover-button")
+    site.tab.wait_for_text(".banner", "no live picture")
+    assert site.tab.evaluate_script(
+        "getComputedStyle(document.querySelector('.frozen-mark')).opacity") == "1"
+    assert site.take_commands() == []
+
+
+def test_commands_without_an_outcome_do_not_count_as_arrived(
+        fleet: Fleet, clients: ClientGroup, browser: Chromium) -> None:
+    site = Site(fleet, clients, browser)
+    site.paste_grant()
+    site.take_over_robot()
+
+    def is_delivery_steady() -> bool:
+        end_time = time.monotonic() + 1
+        while site.tab.read_property(".delivery[data-level=good]"):
+            site.take_commands()
+            if time.monotonic() > end_time:
+                return True
+            time.sleep(0.01)
+        return False
+
+    clients.wait_until(is_delivery_steady, "the page raises no false alarm")
+    site.tab.evaluate_script("""import("/mpdgram/index.js").then(({Robot}) => {
+        Robot.prototype.send = () => new Promise(() => {});
+    })""")
+    site.tab.wait_for_text(".banner[data-level=bad]", "confirms only 0% of your commands")
+    assert site.tab.read_property(".delivery") == "0% arrive"
+
+
+def test_second_click_of_a_double_click_does_not_undo_the_first(
+        fleet: Fleet, clients: ClientGroup, browser: Chromium) -> None:
+    site = Site(fleet, clients, browser)
+    site.paste_grant()
+    site.take_over_robot()
+    for button, other_button in [(".release-button", ".takeover-button"),
+                                 (".takeover-button", ".release-button")]:
+        box = site.tab.read_property(button, "getBoundingClientRect().toJSON()")
+        site.tab.click_element(button)
+        site.tab.wait_for_text(f"{other_button}:enabled")
+        other_box = site.tab.read_property(other_button, "getBoundingClientRect().toJSON()")
+        assert box["right"] <= other_box["left"] or other_box["right"] <= box["left"]
+
+
+def test_sign_out_ends_pending_requests_of_every_tab_and_outlasts_a_reload(
+        fleet: Fleet, clients: ClientGroup, browser: Chromium) -> None:
+    grant_url = f"http://{fleet.allocate_address(socket.SOCK_STREAM)}/"
+    site = Site(fleet, clients, browser, console_arguments=(f"--grant-url={grant_url}",))
+    key = wait_until(lambda: site.tab.read_property("#public-key", "value"), "the key is shown")
+    grant = site.issuer.sign_grant("alice", key)
+    tabs = [site.tab, browser.open_tab(site.url)]
+
+    def answer_request(tab: Tab) -> None:
+        wait_until(lambda: tab.evaluate_script("requests.length"), "the page requests a grant")
+        tab.evaluate_script(f"requests.shift()(new Response('{grant}'))")
+
+    for tab in tabs:
+        tab.call_method("Page.enable")
+        tab.call_method("Page.addScriptToEvaluateOnNewDocument", source="""
+            window.requests = [];
+            const fetchFile = fetch;
+            window.fetch = (url) => url === "settings.json"
+                ? fetchFile(url) : new Promise((resolve) => requests.push(resolve));""")
+        tab.call_method("Page.reload")
+        wait_until(lambda: tab.evaluate_script("'requests' in window"), "the page reloads")
+    # The second tab is signed in, and the first one awaits its grant.
+    answer_request(tabs[1])
+    tabs[1].click_element(".sign-out-button")
+    tabs[0].call_method("Page.bringToFront")
+    tabs[0].wait_for_text(".sign-in h1", "Sign in")
+    tabs[0].evaluate_script("window.WebSocket = class extends WebSocket {"
+                            "constructor(url) { super(url); window.hasConnected = true; } }")
+    answer_request(tabs[0])
+    tabs[0].click_element(".sign-on-button")
+    wait_until(lambda: tabs[0].evaluate_script("requests.length"), "the first attempt has ended")
+    assert not tabs[0].evaluate_script("window.hasConnected")
+
+    tabs[1].evaluate_script("delete window.requests")
+    tabs[1].call_method("Page.reload")
+    wait_until(lambda: tabs[1].evaluate_script("'requests' in window"), "the page reloads")
+    tabs[1].wait_for_text(".sign-in h1", "Sign in")
+    assert tabs[1].evaluate_script("requests.length") == 0
+    answer_request(tabs[0])
+    tabs[0].wait_for_text(".identity-name", "alice")
 
 
 def read_picture(tab: Tab) -> list[int]:

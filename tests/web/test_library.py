@@ -1,4 +1,4 @@
-"""Runs the tests of bindings/web, which need no browser, in Node.js."""
+"""Runs the tests of bindings/web and of the page that need no browser, in Node.js."""
 
 import subprocess
 from pathlib import Path

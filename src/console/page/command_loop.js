@@ -1,4 +1,5 @@
-import { Controls, NEUTRAL_COMMAND } from "./controls.js";
+import { BRAKE_COMMAND, Controls, NEUTRAL_COMMAND, readGamepad } from "./controls.js";
+import { DeliveryMeter } from "./delivery_meter.js";
 import { isDialogOpen } from "./dom.js";
 
 /** @import {Command} from "./controls.js" */
@@ -7,22 +8,20 @@ import { isDialogOpen } from "./dom.js";
 const COMMAND_INTERVAL_MS = 20;
 /** Nobody drives by an older picture. */
 const MAX_PICTURE_AGE_MS = 1000;
-/** One second of commands. */
-const OUTCOME_COUNT = 50;
-/** @type {Command} */
-const BRAKE_COMMAND = { ...NEUTRAL_COMMAND, brake: 1 };
+const COMMAND_LIFETIME_MS = 150;
+/** Beyond a round trip, an outcome waits for a read, and up to 250 ms for each of two logs. */
+const OUTCOME_TIMEOUT_MS = COMMAND_LIFETIME_MS + 2 * 250;
 
 /** Sends commands while the page holds the lease and the person can see and steer the robot. */
 export class CommandLoop {
   /** The latest one that was sent, or the neutral one during a pause. */
   command = NEUTRAL_COMMAND;
   /** False from a pause until the controls are at rest, so that the robot does not start by itself. */
-  isArmed = false;
+  #isArmed = false;
   #feed;
   #channel;
   #isSending = false;
-  /** @type {boolean[]} Whether each of the latest commands has reached the robot's application. */
-  #outcomes = [];
+  #meter = new DeliveryMeter();
   #controls;
 
   /**
@@ -59,10 +58,28 @@ export class CommandLoop {
     return hasPicture ? "" : "there is no live picture";
   }
 
+  /** Returns what the person must do to end the page's own braking, or an empty string. */
+  getBrakeRemedy() {
+    if (!this.#isArmed) {
+      const { throttle, steering, buttons } = readGamepad();
+      const parts = [throttle && "trigger", steering && "left stick", buttons.length && "buttons"];
+      const names = parts.filter(Boolean).join(" and ");
+      return `Let go of the controls to continue${names && `: the gamepad's ${names}`}`;
+    }
+    const names = this.#controls.keyboard.listUnknownKeys().join(" and ");
+    return names && `Braking: press ${names} again, with the pointer on this page`;
+  }
+
+  isKeyExpiryNear() {
+    return this.#controls.keyboard.isExpiryNear();
+  }
+
   /** Returns the share of the latest commands that have arrived, or null. */
   getDeliveryRatio() {
-    const count = this.#outcomes.length;
-    return this.#isSending && count > 0 ? this.#outcomes.filter(Boolean).length / count : null;
+    if (!this.#isSending) {
+      return null;
+    }
+    return this.#feed.getFault() === "" ? this.#meter.getRatio() : 0;
   }
 
   /** The last command brakes, which is sooner than the robot's own timeout. */
@@ -70,8 +87,8 @@ export class CommandLoop {
     if (this.#isSending) {
       this.#sendCommand(BRAKE_COMMAND);
     }
-    this.#isSending = this.isArmed = false;
-    this.#outcomes = [];
+    this.#isSending = this.#isArmed = false;
+    this.#meter = new DeliveryMeter();
     this.command = NEUTRAL_COMMAND;
   }
 
@@ -81,18 +98,20 @@ export class CommandLoop {
       this.pauseCommands();
       return;
     }
-    this.isArmed ||=
+    this.#isArmed ||=
       command.throttle === 0 && command.steering === 0 && command.buttons.length === 0;
     this.#isSending = true;
-    this.command = this.isArmed ? command : BRAKE_COMMAND;
+    this.command = this.getBrakeRemedy() === "" ? command : BRAKE_COMMAND;
     this.#sendCommand(this.command);
   }
 
   /** @param {Command} command */
-  async #sendCommand(command) {
+  #sendCommand(command) {
     const payload = new TextEncoder().encode(JSON.stringify(command));
-    const report = await this.#feed.robot.send(this.#channel, payload, { priority: "high" });
-    const hasArrived = report.outcome === "delivered" || report.isForwarded === true;
-    this.#outcomes = [...this.#outcomes.slice(1 - OUTCOME_COUNT), hasArrived];
+    const result = this.#feed.robot.send(this.#channel, payload, {
+      lifetimeMs: COMMAND_LIFETIME_MS,
+      priority: "high",
+    });
+    this.#meter.addCommand(result, OUTCOME_TIMEOUT_MS + this.#feed.getRoundTripMs());
   }
 }

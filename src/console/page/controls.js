@@ -1,5 +1,7 @@
 // Turns the keyboard and a gamepad into commands. docs/guide/console.md has their format.
 
+import { Keyboard } from "./keyboard.js";
+
 /**
  * @typedef {object} Command
  * @property {number} throttle From -1 (reverse) to 1.
@@ -10,23 +12,10 @@
 
 /** @type {Command} */
 export const NEUTRAL_COMMAND = { throttle: 0, steering: 0, brake: 0, buttons: [] };
+/** @type {Command} */
+export const BRAKE_COMMAND = { ...NEUTRAL_COMMAND, brake: 1 };
 
-const BUTTON_NUMBERS = [1, 2, 3, 4];
-/** By KeyboardEvent.code, which is the key's position in any layout. */
-const KEY_ACTIONS = new Map([
-  ["KeyW", "forward"],
-  ["ArrowUp", "forward"],
-  ["KeyS", "reverse"],
-  ["ArrowDown", "reverse"],
-  ["KeyA", "left"],
-  ["ArrowLeft", "left"],
-  ["KeyD", "right"],
-  ["ArrowRight", "right"],
-  ["Space", "brake"],
-  ...BUTTON_NUMBERS.map((number) => /** @type {const} */ ([`Digit${number}`, `${number}`])),
-]);
-/** A held key reaches its full value after this time. A released one is 0 at once. */
-const RAMP_DURATION_MS = 400;
+const BUTTON_NUMBERS = /** @type {const} */ ([1, 2, 3, 4]);
 const DEAD_ZONE = 0.1;
 /** Indices of the standard gamepad mapping. */
 const GAMEPAD = { steeringAxis: 0, brakeButton: 5, reverseButton: 6, forwardButton: 7 };
@@ -46,73 +35,51 @@ export function findGamepad() {
   return navigator.getGamepads().find((gamepad) => gamepad?.mapping === "standard") ?? null;
 }
 
+/** @returns {Command} */
+export function readGamepad() {
+  const gamepad = findGamepad();
+  const readButton = (/** @type {number} */ index) =>
+    removeDeadZone(gamepad?.buttons[index]?.value ?? 0);
+  return {
+    throttle: roundAxis(readButton(GAMEPAD.forwardButton) - readButton(GAMEPAD.reverseButton)),
+    steering: roundAxis(removeDeadZone(gamepad?.axes[GAMEPAD.steeringAxis] ?? 0)),
+    brake: roundAxis(readButton(GAMEPAD.brakeButton)),
+    buttons: BUTTON_NUMBERS.filter((number) => readButton(number - 1) > 0),
+  };
+}
+
 export class Controls {
-  /** @type {Map<string, number>} When each held key was pressed, by its code. */
-  #pressTimes = new Map();
-  /** @type {Set<string>} The actions since the latest command, so that no short press is lost. */
-  #newActions = new Set();
+  keyboard;
+  #wasTriggerAtRest = false;
 
   /**
    * @param {() => boolean} isEnabled Otherwise the keys keep their usual functions.
    * @param {AbortSignal} signal Removes the listeners.
    */
   constructor(isEnabled, signal) {
-    const handleKeyDown = (/** @type {KeyboardEvent} */ event) => {
-      const action = KEY_ACTIONS.get(event.code);
-      if (event.ctrlKey || event.metaKey || event.altKey) {
-        this.releaseKeys(); // A shortcut can withhold the release of another key.
-      } else if (action !== undefined && isEnabled()) {
-        event.preventDefault();
-        if (!event.repeat) {
-          this.#pressTimes.set(event.code, performance.now());
-          this.#newActions.add(action);
-        }
-      }
-    };
-    addEventListener("keydown", handleKeyDown, { signal });
-    addEventListener("keyup", (event) => this.#pressTimes.delete(event.code), { signal });
-    // That menu would take the keyboard without a `blur`.
-    addEventListener("contextmenu", (event) => isEnabled() && event.preventDefault(), { signal });
-    for (const type of ["blur", "visibilitychange"]) {
-      addEventListener(type, () => this.releaseKeys(), { signal });
-    }
-  }
-
-  releaseKeys() {
-    this.#pressTimes.clear();
-    this.#newActions.clear();
+    this.keyboard = new Keyboard(isEnabled, signal);
   }
 
   /** @returns {Command} */
   takeCommand() {
-    const gamepad = findGamepad();
-    const readButton = (/** @type {number} */ index) =>
-      removeDeadZone(gamepad?.buttons[index]?.value ?? 0);
-    const isPressed = (/** @type {string} */ action) =>
-      this.#newActions.has(action) || this.#readKeys(action) > 0;
-    const forward = this.#readKeys("forward") + readButton(GAMEPAD.forwardButton);
-    const reverse = this.#readKeys("reverse") + readButton(GAMEPAD.reverseButton);
-    const stick = removeDeadZone(gamepad?.axes[GAMEPAD.steeringAxis] ?? 0);
+    const { keyboard } = this;
+    const gamepad = readGamepad();
+    keyboard.expireKeys();
+    if (this.#wasTriggerAtRest && gamepad.throttle !== 0) {
+      keyboard.dismissUnknownKeys();
+    }
+    this.#wasTriggerAtRest = gamepad.throttle === 0;
+    const throttle = keyboard.readAxis("forward") - keyboard.readAxis("reverse");
+    const steering = keyboard.readAxis("right") - keyboard.readAxis("left");
     const command = {
-      throttle: roundAxis(forward - reverse),
-      steering: roundAxis(this.#readKeys("right") - this.#readKeys("left") + stick),
-      brake: isPressed("brake") ? 1 : roundAxis(readButton(GAMEPAD.brakeButton)),
+      throttle: roundAxis(throttle + gamepad.throttle),
+      steering: roundAxis(steering + gamepad.steering),
+      brake: keyboard.isPressed("brake") ? 1 : gamepad.brake,
       buttons: BUTTON_NUMBERS.filter(
-        (number) => isPressed(`${number}`) || readButton(number - 1) > 0,
+        (number) => keyboard.isPressed(`${number}`) || gamepad.buttons.includes(number),
       ),
     };
-    this.#newActions.clear();
+    keyboard.clearPresses();
     return command;
-  }
-
-  /**
-   * Returns from 0 to 1.
-   * @param {string} action
-   */
-  #readKeys(action) {
-    const durationsMs = [...this.#pressTimes]
-      .filter(([code]) => KEY_ACTIONS.get(code) === action)
-      .map(([, pressTime]) => performance.now() - pressTime);
-    return Math.min(Math.max(0, ...durationsMs) / RAMP_DURATION_MS, 1);
   }
 }

@@ -89,6 +89,14 @@ export class RobotFeed {
     return this.isConsoleSilent() ? null : this.robot.state.linkQuality;
   }
 
+  /** Returns the sum of the known round-trip times between this page and the robot. */
+  getRoundTripMs() {
+    const quality = this.getLinkQuality();
+    return [this.#connection.roundTripMs, quality?.operatorRttMs ?? 0, quality?.robotRttMs ?? 0]
+      .filter(Number.isFinite)
+      .reduce((sum, rttMs) => sum + rttMs, 0);
+  }
+
   /** Returns why the robot cannot be seen, or an empty string. */
   getFault() {
     const { isReachable, error } = this.robot.state;

@@ -41,7 +41,9 @@ export class RobotView {
     this.#commands = new CommandLoop(feed, commandChannel, signal);
     setText(this.element, "h1", feed.robot.name);
     findElement(this.element, ".back-button").onclick = showWall;
-    findElement(this.element, ".takeover-button").onclick = () => feed.acquireLease();
+    // The first click of a double click may have opened this view.
+    findElement(this.element, ".takeover-button").onclick = ({ detail }) =>
+      detail <= 1 && feed.acquireLease();
     findElement(this.element, ".release-button").onclick = () => this.#releaseLease();
     const handleKeyDown = (/** @type {KeyboardEvent} */ { code, repeat }) => {
       if (code === "Escape" && !repeat && !isDialogOpen()) {
@@ -113,13 +115,18 @@ export class RobotView {
     if (pauseCause !== "") {
       return { text: `Commands have stopped: ${pauseCause}`, level: "bad" };
     }
-    if (!this.#commands.isArmed) {
-      return { text: "Let go of the controls to continue", level: "warning" };
-    }
     const ratio = this.#commands.getDeliveryRatio() ?? 1;
-    const warning = `the robot confirms only ${Math.floor(100 * ratio)}% of your commands`;
-    return ratio < MIN_USABLE_DELIVERY_RATIO
-      ? { text: `You are driving, but ${warning}`, level: "bad" }
+    const level = ratio < MIN_USABLE_DELIVERY_RATIO ? "bad" : "warning";
+    const remedy = this.#commands.getBrakeRemedy();
+    if (remedy !== "") {
+      return { text: remedy, level };
+    }
+    if (level === "bad") {
+      const warning = `the robot confirms only ${Math.floor(100 * ratio)}% of your commands`;
+      return { text: `You are driving, but ${warning}`, level };
+    }
+    return this.#commands.isKeyExpiryNear()
+      ? { text: "You are driving. Tap any letter, or the robot will brake", level }
       : { text: "You are driving", level: "good" };
   }
 

@@ -1,0 +1,191 @@
+// Tracks which keys are held. A browser's menu, a drag or another program can take a `keyup`
+// without a `blur`, and no script can poll a key. journal/console-held-keys.md has the options.
+
+/** @typedef {"forward" | "reverse" | "left" | "right" | "brake" | "1" | "2" | "3" | "4"} Action */
+
+/** @type {Map<string, Action>} By KeyboardEvent.code, which is the key's position in any layout. */
+const KEY_ACTIONS = new Map([
+  ["KeyW", "forward"],
+  ["ArrowUp", "forward"],
+  ["KeyS", "reverse"],
+  ["ArrowDown", "reverse"],
+  ["KeyA", "left"],
+  ["ArrowLeft", "left"],
+  ["KeyD", "right"],
+  ["ArrowRight", "right"],
+  ["Space", "brake"],
+  ["Digit1", "1"],
+  ["Digit2", "2"],
+  ["Digit3", "3"],
+  ["Digit4", "4"],
+]);
+/** A held key reaches its full value after this time. A released one is 0 at once. */
+const RAMP_DURATION_MS = 400;
+/** How much later than its predecessor's interval a repeat may be. */
+const REPEAT_TOLERANCE_MS = 500;
+/** Between a key's own events, once the page may have missed input. It covers a repeat's delay. */
+const KEY_EVENT_TIMEOUT_MS = 1200;
+/** Between any two key events while no key repeats. */
+const SILENCE_TIMEOUT_MS = 10_000;
+const SILENCE_WARNING_MS = 7000;
+
+/** @param {string} code */
+function isThrottleKey(code) {
+  return KEY_ACTIONS.get(code) === "forward" || KEY_ACTIONS.get(code) === "reverse";
+}
+
+export class Keyboard {
+  /** @type {Map<string, {pressTime: number, eventTime: number}>} By their codes. */
+  #heldKeys = new Map();
+  /** @type {Set<string>} The codes of keys that may be held or released. */
+  #unknownKeys = new Set();
+  /** @type {Set<Action>} Since the latest `clearPresses`, so that no short press is lost. */
+  #newActions = new Set();
+  /** @type {KeyboardEvent | null} */
+  #latestEvent = null;
+  /** When all keys become unknown, unless another key event arrives. */
+  #expiryTime = Infinity;
+  /** The latest time at which the person's input may have gone elsewhere. */
+  #diversionTime = -Infinity;
+
+  /**
+   * @param {() => boolean} isEnabled Otherwise the keys keep their usual functions.
+   * @param {AbortSignal} signal Removes the listeners.
+   */
+  constructor(isEnabled, signal) {
+    addEventListener("keydown", (event) => this.#handleKeyDown(event, isEnabled()), { signal });
+    addEventListener("keyup", (event) => this.#handleKeyUp(event), { signal });
+    addEventListener("contextmenu", (event) => isEnabled() && event.preventDefault(), { signal });
+    // The browser has taken the pointer, as it does for a drag.
+    addEventListener("pointercancel", () => (this.#diversionTime = performance.now()), { signal });
+    for (const type of ["blur", "visibilitychange"]) {
+      addEventListener(type, () => this.#invalidateKeys(), { signal });
+    }
+  }
+
+  /** Ends each held key that lacks evidence. Call it before reading the keys. */
+  expireKeys() {
+    const now = performance.now();
+    if (!document.documentElement.matches(":hover")) {
+      this.#diversionTime = now;
+    }
+    for (const [code, { eventTime }] of this.#heldKeys) {
+      const isUnconfirmed =
+        eventTime <= this.#diversionTime && now - eventTime > KEY_EVENT_TIMEOUT_MS;
+      if (isUnconfirmed || now > this.#expiryTime) {
+        this.#invalidateKeys([code]);
+      }
+    }
+  }
+
+  /**
+   * Returns from 0 to 1.
+   * @param {Action} action
+   */
+  readAxis(action) {
+    const durationsMs = [...this.#heldKeys]
+      .filter(([code]) => KEY_ACTIONS.get(code) === action)
+      .map(([, { pressTime }]) => performance.now() - pressTime);
+    return Math.min(Math.max(0, ...durationsMs) / RAMP_DURATION_MS, 1);
+  }
+
+  /** @param {Action} action */
+  isPressed(action) {
+    return this.#newActions.has(action) || this.readAxis(action) > 0;
+  }
+
+  clearPresses() {
+    this.#newActions.clear();
+  }
+
+  /** Returns the names of the keys for which the page must brake. */
+  listUnknownKeys() {
+    return [...this.#unknownKeys].map((code) => code.replace(/^(Key|Digit)/, ""));
+  }
+
+  /** A new request for throttle replaces unknown keys, except a brake that may still be held. */
+  dismissUnknownKeys() {
+    this.#unknownKeys = new Set(
+      [...this.#unknownKeys].filter((code) => KEY_ACTIONS.get(code) === "brake"),
+    );
+  }
+
+  /** Returns true if the held keys will soon expire without another key event. */
+  isExpiryNear() {
+    const silenceMs = performance.now() - (this.#latestEvent?.timeStamp ?? Infinity);
+    return this.#heldKeys.size > 0 && silenceMs > SILENCE_WARNING_MS;
+  }
+
+  /**
+   * @param {KeyboardEvent} event
+   * @param {boolean} isEnabled
+   */
+  #handleKeyDown(event, isEnabled) {
+    const { code } = event;
+    const action = KEY_ACTIONS.get(code);
+    this.#recordEvent(event);
+    if (event.ctrlKey || event.metaKey || event.altKey) {
+      this.#invalidateKeys(); // A shortcut can withhold the release of another key.
+    } else if (action === undefined) {
+      // Unlike a character, a function key can open a menu.
+      this.#diversionTime = event.key.length === 1 ? this.#diversionTime : performance.now();
+    } else if (isEnabled) {
+      event.preventDefault();
+      if (event.repeat && !this.#heldKeys.has(code)) {
+        this.#unknownKeys.add(code); // The robot does not start without a new press.
+      } else {
+        this.#holdKey(code, action, event.repeat);
+      }
+    }
+  }
+
+  /**
+   * @param {string} code
+   * @param {Action} action
+   * @param {boolean} isRepeat
+   */
+  #holdKey(code, action, isRepeat) {
+    const eventTime = performance.now();
+    const pressTime = this.#heldKeys.get(code)?.pressTime ?? eventTime;
+    this.#heldKeys.set(code, { pressTime, eventTime });
+    if (isRepeat) {
+      return;
+    }
+    this.#newActions.add(action);
+    this.#unknownKeys.delete(code);
+    if (isThrottleKey(code)) {
+      this.dismissUnknownKeys();
+    } else if (action === "brake") {
+      // So the brake also ends a key whose release the page has missed without any sign.
+      this.#invalidateKeys([...this.#heldKeys.keys()].filter(isThrottleKey));
+    }
+  }
+
+  /** @param {KeyboardEvent} event */
+  #handleKeyUp(event) {
+    this.#recordEvent(event);
+    this.#heldKeys.delete(event.code);
+    this.#unknownKeys.delete(event.code);
+  }
+
+  /**
+   * Only the key that was pressed last repeats, and its repeats show that the page has the keyboard.
+   * @param {KeyboardEvent} event
+   */
+  #recordEvent(event) {
+    const previous = this.#latestEvent;
+    const timeoutMs =
+      event.repeat && previous?.repeat && previous.code === event.code
+        ? event.timeStamp - previous.timeStamp + REPEAT_TOLERANCE_MS
+        : SILENCE_TIMEOUT_MS;
+    this.#latestEvent = event;
+    this.#expiryTime = performance.now() + timeoutMs;
+  }
+
+  #invalidateKeys(codes = [...this.#heldKeys.keys()]) {
+    for (const code of codes) {
+      this.#heldKeys.delete(code);
+      this.#unknownKeys.add(code);
+    }
+  }
+}
