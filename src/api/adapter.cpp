@@ -325,8 +325,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   [[nodiscard]] std::size_t get_worker_index(PeerId robot) const override {
     return get_core().get_worker_index(robot);
   }
-  void announce_operator(PeerId robot, OperatorPresence presence, Duration rtt) override {
-    get_core().announce_operator(get_time(), robot, presence, rtt);
+  void announce_operator(PeerId robot, OperatorPresence presence, Duration rtt,
+                         std::uint32_t observer_count) override {
+    get_core().announce_operator(get_time(), robot, {presence, rtt, observer_count});
     flush();
   }
   void set_downlink_source(PeerId robot, DownlinkSource source) override {

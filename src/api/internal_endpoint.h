@@ -149,8 +149,10 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   /// Returns the worker that gets the packets of `robot`, whether or not it is connected.
   [[nodiscard]] virtual std::size_t get_worker_index(PeerId robot) const = 0;
   /// Tells the standby connection of `robot`, if it has one. `rtt` is that to the operator. While
-  /// `presence` is `searching`, the robot's operator queries get an answer.
-  virtual void announce_operator(PeerId robot, OperatorPresence presence, Duration rtt) = 0;
+  /// `presence` is `searching`, the robot's operator queries get an answer. The current
+  /// connection also gets `observer_count`, so that a planned move can wait for the observers.
+  virtual void announce_operator(PeerId robot, OperatorPresence presence, Duration rtt,
+                                 std::uint32_t observer_count) = 0;
   /// Sets `peers` to a bounded number of those whose datagrams take_datagram returns next.
   virtual void list_readable_peers(std::vector<PeerId>& peers) const = 0;
 

@@ -258,7 +258,7 @@ TEST(OperatorSearchTest, RobotFindsOnlyOneOfTwelveGatewaysThatItsOperatorReaches
     fleet.flush_node(robot);
     for (Duration time{}; time < 500ms; time += 100ms) {
       fleet.gateways[index].get_core().announce_operator(fleet.get_time(), PeerId{0},
-                                                         OperatorPresence::searching, 20ms);
+                                                         {OperatorPresence::searching, 20ms});
       fleet.flush_node(fleet.gateways[index]);
       fleet.run_for(100ms);
     }
@@ -277,7 +277,7 @@ TEST(OperatorSearchTest, RobotWithOperatorIgnoresAnotherThatSearches) {
     fleet.flush_node(robot);
     for (Duration time{}; time < 2s; time += 100ms) {
       fleet.gateways[1 - index].get_core().announce_operator(fleet.get_time(), PeerId{0},
-                                                             OperatorPresence::searching, 20ms);
+                                                             {OperatorPresence::searching, 20ms});
       fleet.flush_node(fleet.gateways[1 - index]);
       fleet.run_for(100ms);
     }

@@ -38,6 +38,24 @@ TEST(ObserverTest, LosesNothingInPlannedMoves) {
   }
 }
 
+TEST(ObserverTest, MoveWaitsForObserverToReconnectToRestartedGateway) {
+  for (const std::string_view drivers : {kDrivers, std::string_view{}}) {
+    for (int seed = 1; seed <= 2; ++seed) {
+      const Report report = simulate_parts({R"(duration_s = 17
+warmup_s = 12
+robots = 3
+gateways = 2
+path = [{name = "lte", delay_ms = 10}]
+traffic = [{peer = "operator", rate_pps = 50, size_bytes = 100}]
+event = [{at_s = 1, until_s = 14, gateway = 0, action = "drain"}, {at_s = 14.01, gateway = 1, action = "drain"}])",
+                                            drivers, kObserver},
+                                           seed);
+      EXPECT_GE(report.get_number("/takeovers/planned_moves"), 3);
+      EXPECT_EQ(report.get_number("/takeovers/observed/on_time_ratio"), 1) << "seed " << seed;
+    }
+  }
+}
+
 TEST(ObserverTest, FollowsFailoverOfUndrivenRobots) {
   const Report report = simulate_parts({kFleet, R"(
 event = [{at_s = 2, gateway = 0, action = "kill"}, {at_s = 4, gateway = 1, action = "kill"}])",

@@ -70,8 +70,8 @@ class FakeGateway : public api::InternalGateway {
   void set_subscriber_count(PeerId /*robot*/, std::size_t /*count*/) override {}
   void set_application_channels(PeerId /*robot*/, const ChannelSet& /*channels*/) override {}
   [[nodiscard]] std::size_t get_worker_index(PeerId /*robot*/) const override { return 1; }
-  void announce_operator(PeerId /*robot*/, OperatorPresence /*presence*/,
-                         Duration /*rtt*/) override {}
+  void announce_operator(PeerId /*robot*/, OperatorPresence /*presence*/, Duration /*rtt*/,
+                         std::uint32_t /*observer_count*/) override {}
   void set_downlink_source(PeerId /*robot*/, DownlinkSource source) override {
     downlink_source = source;
   }

@@ -42,6 +42,19 @@ TEST_F(ObserverTest, RobotNumbersChannelBeforeItLearnsOfReader) {
   EXPECT_THAT(robot_side.read_channels, ElementsAre(2));
 }
 
+TEST_F(ObserverTest, RobotKeepsNumberingChannelsOfHolderThatObserves) {
+  acquire_lease_for_alice();
+  for (const bool is_observing : {false, true}) {
+    LeaseRequest request = make_observation({5});
+    request.lease_id = kLeaseId;
+    request.action = LeaseAction::renew;
+    request.is_observing = is_observing;
+    receive_message(kAlice, request);
+    EXPECT_EQ(robot_side.sent.at(0).decode_message<LeaseRequest>().observed_channels,
+              is_observing ? std::vector<ChannelId>{5} : std::vector<ChannelId>{});
+  }
+}
+
 TEST_F(ObserverTest, ObserverReadsUndrivenRobotAndSettlesNothing) {
   start_observing();
   receive_uplink(kRobot, "frame");

@@ -108,6 +108,7 @@ TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
        "7d1e 0e 048202 0801 0800 0800 0802 0800 0800 0800 0800 0d06 0403 0808 0c28"},
       {OperatorNotice{OperatorPresence::searching, std::chrono::milliseconds{258}},
        "7d08 08 0402 088202"},
+      {OperatorNotice{.observer_count = 5}, "7d05 08 0c05"},
       {MoveIntent::leave, "7d05 0a 0402"},
       {PathSummaries{{{258, {1, 2, 3, 6}, {LimitSummary::Kind::policed, 4, 5, 7}, 1428}},
                      {std::chrono::milliseconds{8}, std::chrono::milliseconds{9},

@@ -288,6 +288,7 @@ void Session::announce_read_channels(TimePoint now, const ChannelSet& channels,
 
 void Session::announce_operator(TimePoint now, const wire::OperatorNotice& notice) {
   if (notice.presence != operator_notice_.presence ||
+      notice.observer_count != operator_notice_.observer_count ||
       std::chrono::abs(notice.rtt - operator_notice_.rtt) > kOperatorRttTolerance) {
     operator_notice_ = notice;
     connection_.send_message(now, notice);

@@ -173,12 +173,15 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     return listener_.get_worker_index(robot);
   }
 
-  void announce_operator(TimePoint now, PeerId robot, OperatorPresence presence,
-                         Duration rtt) override {
-    listener_.set_searched(robot, presence == OperatorPresence::searching);
+  void announce_operator(TimePoint now, PeerId robot, const wire::OperatorNotice& notice) override {
+    listener_.set_searched(robot, notice.presence == OperatorPresence::searching);
     get_sessions().modify_session(now, robots_[robot].standby_id, [&](endpoint::Session& session) {
-      session.announce_operator(now, {presence, rtt});
+      session.announce_operator(now, notice);
     });
+    get_sessions().modify_session(
+        now, robots_[robot].destination.connection_id, [&](endpoint::Session& session) {
+          session.announce_operator(now, {.observer_count = notice.observer_count});
+        });
   }
 
   void list_readable_peers(std::vector<PeerId>& peers) const override {

@@ -7,7 +7,6 @@
 
 #include "base/channel_set.h"
 #include "base/downlink_source.h"
-#include "base/operator_presence.h"
 #include "base/random_source.h"
 #include "base/robot_counters.h"
 #include "core/endpoint/endpoint_core.h"
@@ -18,6 +17,7 @@
 #include "core/gateway/shared_monitors.h"
 #include "core/membership/signed_list.h"
 #include "core/wire/capabilities.h"
+#include "core/wire/control_options.h"
 #include "mpdgram/gateway.h"
 
 namespace mpdgram::gateway {
@@ -72,8 +72,8 @@ class GatewayCore : public endpoint::EndpointCore {
   /// See InternalGateway::set_subscriber_count.
   virtual void set_subscriber_count(TimePoint now, PeerId robot, std::size_t count) = 0;
   [[nodiscard]] virtual std::size_t get_worker_index(PeerId robot) const = 0;
-  virtual void announce_operator(TimePoint now, PeerId robot, OperatorPresence presence,
-                                 Duration rtt) = 0;
+  virtual void announce_operator(TimePoint now, PeerId robot,
+                                 const wire::OperatorNotice& notice) = 0;
   virtual void list_readable_peers(std::vector<PeerId>& peers) const = 0;
   [[nodiscard]] virtual std::optional<PeerId> find_robot(std::string_view name) const = 0;
 

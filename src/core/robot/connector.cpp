@@ -503,8 +503,12 @@ TimePoint Connector::prepare_activation(TimePoint now, const endpoint::Session& 
       operator_locator_.is_missing_at(standby)) {
     return kNever;  // The migration offer expires.
   }
-  return departure_.prepare(now, *current, standby, latest_open_time_,
-                            is_move_permitted_ && !operator_locator_.is_missing_at(standby));
+  // A wait for observers would prolong the losses at a faulty gateway, or the driver's outage.
+  return departure_.prepare(
+      now, *current, standby, latest_open_time_,
+      {.is_permitted = is_move_permitted_ && !operator_locator_.is_missing_at(standby),
+       .may_await_observers =
+           !policy_.is_leaving_faulty_gateway() && !operator_locator_.needs_standby()});
 }
 
 void Connector::activate_standby(TimePoint now) {

@@ -15,12 +15,24 @@ constexpr Duration kPauseTimeout = 1s;
 constexpr Duration kPreparationTimeout = kPauseTimeout + kMaxLifetime;
 /// One sample of the standby's delay or of its peer's clock may include the old connection's queue.
 constexpr Duration kStandbyProbeInterval = 20ms;
+/// An observer contacts a restarted gateway within 1 s. With this and kPreparationTimeout, a move
+/// still precedes the end of its gateway's drain.
+constexpr Duration kObserverTimeout = 1200ms;
+
+std::uint32_t count_observers(const endpoint::Session& session) {
+  return session.get_connection().get_operator_notice().observer_count;
+}
 
 }  // namespace
 
 TimePoint Departure::prepare(TimePoint now, const endpoint::Session& current,
                              const endpoint::Session& standby, TimePoint open_time,
-                             bool is_permitted) {
+                             Conditions conditions) {
+  if (conditions.may_await_observers && now < open_time + kObserverTimeout &&
+      count_observers(standby) < count_observers(current)) {
+    observer_wait_end_ = now;
+    conditions.is_permitted = false;
+  }
   if (now >= probe_time_) {
     probe_time_ = now + kStandbyProbeInterval;
     sessions_.modify_session(now, standby.get_id(), [&](endpoint::Session& session) {
@@ -30,14 +42,16 @@ TimePoint Departure::prepare(TimePoint now, const endpoint::Session& current,
       session.get_connection().get_transfer().expect_move(now);
     });
   }
-  return std::min(negotiate_departure(now, current, standby, open_time, is_permitted), probe_time_);
+  return std::min(negotiate_departure(now, current, standby, open_time, conditions.is_permitted),
+                  probe_time_);
 }
 
 TimePoint Departure::negotiate_departure(TimePoint now, const endpoint::Session& current,
                                          const endpoint::Session& standby, TimePoint open_time,
                                          bool is_permitted) {
   const connection::Connection& connection = current.get_connection();
-  const TimePoint urgent_time = open_time + kPauseTimeout;
+  const TimePoint start_time = std::max(open_time, observer_wait_end_);
+  const TimePoint urgent_time = start_time + kPauseTimeout;
   const TimePoint join_deadline =
       std::min(open_time + kJoinTimeout + 2 * connection.get_rtt_range().max, urgent_time);
   if (now < join_deadline && standby.get_connection().count_responsive_paths(now) <
@@ -54,7 +68,7 @@ TimePoint Departure::negotiate_departure(TimePoint now, const endpoint::Session&
   }
   if (intent_ == wire::MoveIntent::none || gate.has_long_queue() || !is_permitted ||
       !connection.get_departure_permission()) {
-    return now < urgent_time ? urgent_time : open_time + kPreparationTimeout;
+    return now < urgent_time ? urgent_time : start_time + kPreparationTimeout;
   }
   // Handover admits batches by the standby's delay, which the answer to a probe shows.
   if (now < join_deadline &&

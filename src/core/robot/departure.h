@@ -14,12 +14,17 @@ class Departure {
  public:
   explicit Departure(endpoint::SessionTable& sessions) : sessions_(sessions) {}
 
+  struct Conditions {
+    bool is_permitted =
+        true;  ///< While it is false, only the preparation's timeout starts the move.
+    bool may_await_observers = true;
+  };
+
   /// Call it after every input to either session. `standby` was opened at `open_time`. Returns
-  /// `now` if the move can begin, and otherwise when to call again at the latest. While
-  /// `is_permitted` is false, only the preparation's timeout starts the move.
+  /// `now` if the move can begin, and otherwise when to call again at the latest.
   [[nodiscard]] TimePoint prepare(TimePoint now, const endpoint::Session& current,
                                   const endpoint::Session& standby, TimePoint open_time,
-                                  bool is_permitted);
+                                  Conditions conditions);
   /// Tells the gateway of `current_id` that the robot stays.
   void cancel(TimePoint now, ConnectionId current_id);
   /// Has `new_id` inherit the paths of `old_id`, if that session still exists.
@@ -36,6 +41,8 @@ class Departure {
   wire::MoveIntent intent_ = wire::MoveIntent::none;  ///< As announced to the current gateway.
   /// When the move begins although the robot's send queue is not empty.
   TimePoint flush_deadline_ = kNever;
+  /// Until when the move has waited for observers. That time does not count towards its timeouts.
+  TimePoint observer_wait_end_ = kDistantPast;
   TimePoint probe_time_ = kDistantPast;  ///< When the standby is next probed.
 };
 

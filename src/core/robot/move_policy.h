@@ -42,6 +42,9 @@ class MovePolicy {
   [[nodiscard]] bool is_leaving_for_loss() const {
     return migration_offer_ && migration_offer_->cause == wire::MoveCause::loss;
   }
+  [[nodiscard]] bool is_leaving_faulty_gateway() const {
+    return failing_services_ != 0 || is_leaving_for_loss();
+  }
   [[nodiscard]] bool is_moving_nearer() const {
     return migration_offer_ && migration_offer_->cause == wire::MoveCause::distance;
   }

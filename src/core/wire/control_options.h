@@ -274,13 +274,16 @@ struct HealthReport {
   friend bool operator==(const HealthReport&, const HealthReport&) = default;
 };
 
-/// Tells a standby connection whether the robot's operator could follow it to this gateway.
+/// Tells a standby connection whether the robot's operator could follow it to this gateway. The
+/// current connection gets only `observer_count`.
 struct OperatorNotice {
   OperatorPresence presence = OperatorPresence::absent;
   Duration rtt{};  ///< Between the gateway and the operator. The wire has whole milliseconds.
+  std::uint32_t observer_count = 0;  ///< Of the robot's observers whose requests arrive here.
 
-  using Fields = FieldList<Field<1, &OperatorNotice::presence>,
-                           Field<2, &OperatorNotice::rtt, InMilliseconds>>;
+  using Fields =
+      FieldList<Field<1, &OperatorNotice::presence>, Field<2, &OperatorNotice::rtt, InMilliseconds>,
+                Field<3, &OperatorNotice::observer_count>>;
   friend bool operator==(const OperatorNotice&, const OperatorNotice&) = default;
 };
 

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kRequestTimeout = std::chrono::seconds{3};
 /// An operator whose requests stop for this long is no longer announced to a standby.
 constexpr Duration kPresenceTimeout = 5 * kTickInterval;
+/// The same for an observer, which sends two per second.
+constexpr Duration kObserverPresenceTimeout = 16 * kTickInterval;
 constexpr Duration kAnnouncementInterval = std::chrono::milliseconds{5};
 /// For each direction, while the robot's status is awaited. It is counted in full packets.
 constexpr std::size_t kMaxWaitingBytes = kMaxBatchBytes;
@@ -166,8 +168,8 @@ bool RobotLeg::store_request(const OperatorRequest& message) {
       (!is_same_observer || stored.state.reader_version != request.state.reader_version)) {
     observers_.request_keyframes(request.get_read_channels());
   }
-  const bool is_repetition =
-      is_same_observer && message.is_observation() && stored.action == LeaseAction::query;
+  const bool is_repetition = is_same_observer && !stored.is_parked && message.is_observation() &&
+                             stored.action == LeaseAction::query;
   stored = std::move(request);
   return !is_repetition;
 }
@@ -236,7 +238,11 @@ bool RobotLeg::forward_request(const OperatorRequest& message, const Request& st
     request.read_channels.clear();
   }
   request.name = get_person_name(message.operator_name);
-  request.observed_channels = list_channels(observers_.get_channels());
+  // The observation of a holder outlasts its lease.
+  const Request* const holder = find_holder_request();
+  request.observed_channels = list_channels(
+      observers_.get_channels() |
+      (holder != nullptr && holder->is_observing ? holder->get_read_channels() : ChannelSet{}));
   forward_time_ = now;
   return forwarder_.send_message(peer_, request, message.options);
 }
@@ -346,7 +352,13 @@ void RobotLeg::announce_readers() {
 void RobotLeg::announce_operator() {
   OperatorPresence presence = OperatorPresence::absent;
   Duration rtt{};
+  std::uint32_t observer_count = 0;
   for (const auto& [operator_name, request] : requests_) {
+    // A parked request may have old channels, or an observer that has left.
+    if (request.is_observing && !request.is_parked &&
+        gateway_.get_time() < request.arrival_time + kObserverPresenceTimeout) {
+      ++observer_count;
+    }
     if ((request.action == LeaseAction::renew || request.state.is_searching) &&
         gateway_.get_time() < request.arrival_time + kPresenceTimeout) {
       presence = std::max(presence, request.state.is_searching ? OperatorPresence::searching
@@ -354,7 +366,7 @@ void RobotLeg::announce_operator() {
       rtt = std::max<Duration>(rtt, request.operator_rtt);
     }
   }
-  gateway_.announce_operator(peer_, presence, rtt);
+  gateway_.announce_operator(peer_, presence, rtt, observer_count);
 }
 
 void RobotLeg::handle_tick(TimePoint now) {

@@ -1,0 +1,27 @@
+# A rolling restart without pauses interrupted an observer
+
+## Found by
+
+A model that followed other reviews' leads.
+
+## Symptom
+
+The second of two gateways was stopped 0.15 s after the first one's restart. An observer lost up to 0.4 s of datagrams in a drain, and the driver none.
+
+## Cause
+
+The robot had reconnected to the restarted gateway before the observer, whose attempts are up to 1 s apart. A move waited only for the driver.
+
+## Fix
+
+Each gateway states in its `OperatorNotice` how many observers' requests arrive there, and the robot waits until the new gateway has as many as the old one.
+A parked request does not count, since it may have old channels. Faster reconnects would only have shortened the race.
+
+## Test
+
+`ObserverTest.MoveWaitsForObserverToReconnectToRestartedGateway`. Of 20 seeds of its scenario, 10 lost up to 9% of 5 s before, and none after.
+
+## Cost
+
+An observed robot without a driver moves one of its observer's round trips later. If an observer cannot reach the new gateway, or that runs release 0.5.0, it moves 1.2 s later.
+That time does not count towards the second after which long messages are refused. A robot does not wait at a faulty gateway, or while its driver is cut off.
