@@ -52,8 +52,8 @@ const std::vector<Peer>& get_peers() {
 class Harness final : WorkerBus {
  public:
   Harness() {
-    require(client_.set_observing(PeerId{}, "r", true) &&
-            client_.acquire_lease(PeerId{}, "r", LeaseId{1}));
+    require(client_.set_observing(PeerId{}, "r", true).has_value());
+    client_.acquire_lease(PeerId{}, "r", LeaseId{1});
   }
 
   void run_step(std::uint8_t action, Payload bytes) {
