@@ -4,4 +4,4 @@ mpdgram_add_test(log
   DEPENDS mpdgram_log)
 
 mpdgram_add_test(trailer_sync SOURCES trailer_sync_test.cpp DEPENDS mpdgram_log)
-target_link_options(trailer_sync_test PRIVATE LINKER:--wrap=fdatasync)
+target_link_options(trailer_sync_test PRIVATE LINKER:--wrap=fdatasync,--wrap=statx)

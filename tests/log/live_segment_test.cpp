@@ -1,9 +1,11 @@
 // Operations of an administrator on the files of a running SegmentWriter.
 
 #include <set>
+#include <thread>
 
 #include "log/file_size_limit.h"
 #include "log/segment_writer_fixture.h"
+#include "runtime/io/poller.h"
 #include "runtime/log/log_writer.h"
 #include "runtime/log/state_lock.h"
 
@@ -85,6 +87,31 @@ TEST_F(LiveSegmentTest, ReplacementByOlderCopyBeforeExitLosesNoCommit) {
   fs::rename(copy_path, list_segments().front());
   writer.reset();
   EXPECT_THAT(read_deliveries(), ElementsAre(0, 1));
+}
+
+TEST_F(LiveSegmentTest, IdleWriterRewritesReplacedOrDeletedSegment) {
+  const auto writer = open_log_writer(config).value();
+  std::uint64_t batch_count = 0;
+  const auto commit_delivery = [&] {
+    LogBatch batch = make_delivery_batch(batch_count);
+    batch.batch_id = ++batch_count;
+    writer->submit_batch(batch);
+    ASSERT_TRUE(io::wait_until_readable(writer->get_descriptor(), 30s));
+    ASSERT_TRUE(writer->poll_commit());
+  };
+  for (const bool is_deleted : {false, true}) {
+    commit_delivery();
+    const fs::path segment = list_segments().back();
+    const std::size_t segment_count = list_segments().size();
+    fs::copy(segment, copy_path);
+    commit_delivery();
+    is_deleted ? static_cast<void>(fs::remove(segment)) : fs::rename(copy_path, segment);
+    const auto deadline = std::chrono::steady_clock::now() + 20s;
+    while (list_segments().size() <= segment_count && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(10ms);
+    }
+    EXPECT_EQ(read_deliveries().size(), batch_count);
+  }
 }
 
 TEST_F(LiveSegmentTest, ArchivedSegmentIsFinishedInTheArchive) {

@@ -1,4 +1,4 @@
-// The linker redirects fdatasync to this file.
+// The linker redirects fdatasync and statx to this file.
 
 #include <sys/stat.h>
 
@@ -34,6 +34,13 @@ extern "C" int __wrap_fdatasync(int descriptor) {
   return result;
 }
 
+/// Imitates a file system without creation times, which reuses each inode number.
+// NOLINTNEXTLINE: the linker defines this name.
+extern "C" int __wrap_statx(int, const char*, int, unsigned, struct statx* status) {
+  *status = {.stx_mask = STATX_INO, .stx_ino = 12};
+  return 0;
+}
+
 namespace mpdgram::log {
 namespace {
 
@@ -47,6 +54,26 @@ TEST_F(TrailerSyncTest, RotationSyncsTheTrailer) {
   struct stat status {};
   ASSERT_EQ(::stat(list_segments().front().c_str(), &status), 0);
   EXPECT_EQ(get_synced_sizes()[status.st_ino], status.st_size);
+}
+
+TEST_F(TrailerSyncTest, StartOfIdleRunIsSynced) {
+  config.run = std::make_shared<log::Run>(config.state_directory, std::vector<PublicKey>{});
+  SegmentWriter writer{config};
+  writer.record_start({});
+  struct stat status {};
+  ASSERT_EQ(::stat((config.state_directory / "last-run").c_str(), &status), 0);
+  EXPECT_EQ(get_synced_sizes()[status.st_ino], status.st_size);
+}
+
+using FileIdentityTest = SegmentWriterFixture;
+
+TEST_F(FileIdentityTest, RestoredFileWithoutCreationTimeIsNoOriginal) {
+  ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, make_delivery_batch(0)));
+  const std::filesystem::path segment = list_segments().front();
+  copy(segment, directory.get_path() / "backup");
+  remove(segment);
+  copy(directory.get_path() / "backup", segment);
+  EXPECT_FALSE(inspect_segment(segment)->is_original);
 }
 
 using ChangeDuringSyncTest = SegmentWriterFixture;

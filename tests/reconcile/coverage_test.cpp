@@ -231,11 +231,34 @@ TEST_F(CoverageTest, FindsCommitsLostInPowerLossAfterRestartAlsoInCopy) {
   EXPECT_THAT(resolve_ranges({.is_snapshot = true}), ElementsAre("10-30 unverified"));
 }
 
-TEST_F(CoverageTest, FindsWholeConnectionLostInPowerLossAlsoIfWorkerCountChanges) {
+TEST_F(CoverageTest, ConnectionBetweenCrashAndRestartMayBeInAnotherStateDirectory) {
   write_crashed_run();
   start_connection();
   write_run(false, 30, 1);
-  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 acknowledged_but_missing"));
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+}
+
+TEST_F(CoverageTest, DamageToLastFrameOfFinishedSegmentIsCorruption) {
+  start_connection();
+  const auto segment = write_segment(Role::gateway, {make_range(RangeKind::delivered, 0, 30)},
+                                     {{opened.connection_id, ResetReason::closed, 30}});
+  const auto backup = directory.get_path() / "backup.mlog";
+  copy_file(segment, backup);
+  // The last two frames become zeros, which resemble padding.
+  std::vector<std::size_t> offsets{log::kSegmentHeaderSize};
+  const auto bytes = log::read_segment_bytes(*log::inspect_segment(segment)).value();
+  while (const auto frame = log::parse_frame(std::span{bytes}.subspan(offsets.back()))) {
+    offsets.push_back(offsets.back() + log::kFrameHeaderSize + frame->size());
+  }
+  const std::size_t offset = offsets.at(offsets.size() - 3);
+  std::fstream{segment}.seekp(static_cast<std::streamoff>(offset))
+      << std::string(offsets.back() - offset, '\0');
+  EXPECT_THAT(resolve_ranges(), IsEmpty());
+  EXPECT_TRUE(log_index.input.has_damage());
+  remove(backup);
+  replace_with_copy(segment);
+  EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 unverified"));
+  EXPECT_TRUE(log_index.input.has_damage());
 }
 
 TEST_F(CoverageTest, ListsDeliveriesOfDeletedSenderSegmentAsReceived) {

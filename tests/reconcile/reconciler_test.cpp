@@ -128,7 +128,7 @@ TEST_F(ReconcilerTest, ToleratesTornTail) {
       write_segment(Role::gateway, {make_range(delivered, 0, 10), make_range(delivered, 10, 20)});
   resize_file(segment, file_size(segment) - log::kSegmentTrailerSize - 1);
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-10 delivered", "10-20 indeterminate"));
-  EXPECT_EQ(log_index.input.torn_tail_count, 1);
+  EXPECT_EQ(log_index.input.torn_paths.size(), 1);
   EXPECT_THAT(log_index.input.corrupt_ranges, IsEmpty());
   expect_open_ends({"0- indeterminate"});
 }

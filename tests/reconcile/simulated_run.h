@@ -25,7 +25,7 @@ class SimulatedRun {
     log::recover_segments(state_directory_ / log::kLogDirectoryName,
                           config.run->get_previous_run());
     for (; config.worker_index < worker_count; ++config.worker_index) {
-      writers_.emplace_back(config).record_previous_crash({});
+      writers_.emplace_back(config).record_start({});
     }
   }
 

@@ -1,6 +1,8 @@
-// Random histories of robots and gateways, with crashes, failed commits, rotations, restores and
-// changes of the worker count. No subset of their segments may give a wrong answer.
+// Random histories of robots and gateways, with crashes, failed commits, rotations, restores, spare
+// state directories and changes of the worker count. No subset of their segments, damage to copies
+// or time range may give a wrong answer.
 
+#include <fstream>
 #include <random>
 
 #include "base/logged_send_id.h"
@@ -39,7 +41,8 @@ struct Connection {
 
 class History {
  public:
-  History(const fs::path& directory, std::uint32_t seed) : directory_(directory), random_(seed) {
+  History(const fs::path& directory, std::uint32_t seed, bool uses_spares)
+      : directory_(directory), uses_spares_(uses_spares), random_(seed) {
     for (std::size_t index = 0; index < nodes_.size(); ++index) {
       nodes_[index].config = {.state_directory = directory / "states" / std::to_string(index),
                               .role = index < kRobotCount ? Role::robot : Role::gateway,
@@ -52,11 +55,19 @@ class History {
     }
     for (Node& node : nodes_) {
       end_run(node, false);
+      if (uses_spares) {
+        // A crash is stated at the next start in its directory.
+        fs::path& state = node.config.state_directory;
+        state.replace_extension(state.has_extension() ? "" : "spare");
+        start_run(node);
+        end_run(node, false);
+      }
     }
   }
 
   std::map<Epoch, Connection> connections;
   std::size_t crash_count = 0;
+  WallTime time;
   bool has_restore = false;
 
  private:
@@ -77,6 +88,7 @@ class History {
     if (draw_event(25)) {
       end_run(node, !draw_event(3));
       replace_state(node);
+      select_state_directory(node);
       start_run(node);
     } else if (draw_event(node.is_disk_full ? 4 : 30)) {
       node.is_disk_full = !node.is_disk_full;
@@ -138,6 +150,14 @@ class History {
     }
   }
 
+  /// Sometimes alternates between the state directory of `node` and a spare one.
+  void select_state_directory(Node& node) {
+    fs::path& state = node.config.state_directory;
+    if (uses_spares_ && spare_random_() % 2 == 0) {
+      state.replace_extension(state.has_extension() ? "" : "spare");
+    }
+  }
+
   void open_connection(Node& robot) {
     Node& gateway = nodes_[kRobotCount + random_() % (nodes_.size() - kRobotCount)];
     const Epoch epoch = connections.size() + 1;
@@ -185,9 +205,9 @@ class History {
     if (node.is_disk_full) {
       limit.emplace(0);
     }
-    time_ += std::chrono::seconds{1};
+    time += std::chrono::minutes{std::array{1, 10, 70}[time_random_() % 3]};
     for (std::size_t index = 0; index < node.batches.size(); ++index) {
-      (void)node.run->commit_batch(std::exchange(node.batches[index], {}), time_, index);
+      (void)node.run->commit_batch(std::exchange(node.batches[index], {}), time, index);
     }
     for (auto& [epoch, connection] : connections) {
       if (connection.opened.gateway_key == node.key) {
@@ -209,9 +229,11 @@ class History {
   }
 
   fs::path directory_;
+  bool uses_spares_;
   std::mt19937 random_;
+  std::mt19937 time_random_{random_};
+  std::mt19937 spare_random_{random_};
   std::array<Node, kRobotCount + 2> nodes_;
-  WallTime time_;
 };
 
 void expect_true_answer(const Finding& finding, const Connection& connection,
@@ -240,7 +262,7 @@ class SubsetTest : public testing::TestWithParam<std::uint32_t> {
   using Position = std::pair<Epoch, std::uint64_t>;
 
   /// Returns the datagrams that have a row.
-  std::set<Position> check_resolutions(SegmentIndex& log_index) const {
+  std::set<Position> check_resolutions(SegmentIndex& log_index, bool allows_damage = false) const {
     std::set<Position> positions;
     const auto counts = reconcile_logs(log_index, {}, [&](const Finding& finding) {
       const Connection& connection = history.connections.at(finding.connection.epoch);
@@ -255,7 +277,7 @@ class SubsetTest : public testing::TestWithParam<std::uint32_t> {
       }
     });
     EXPECT_EQ(count_contradictions(counts), 0);
-    EXPECT_FALSE(log_index.input.has_damage());
+    EXPECT_TRUE(allows_damage || !log_index.input.has_damage());
     return positions;
   }
 
@@ -265,11 +287,11 @@ class SubsetTest : public testing::TestWithParam<std::uint32_t> {
   }
 
   TemporaryDirectory directory;
-  History history{directory.get_path(), GetParam()};
+  History history{directory.get_path(), GetParam(), GetParam() >= 20};
   fs::path states = directory.get_path() / "states";
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SubsetTest, testing::Range(0U, 20U));
+INSTANTIATE_TEST_SUITE_P(Seeds, SubsetTest, testing::Range(0U, 32U));
 
 TEST_P(SubsetTest, GivesNoWrongAnswer) {
   SegmentIndex complete_index = index_logs({&states, 1}).value();
@@ -307,6 +329,47 @@ TEST_P(SubsetTest, GivesNoWrongAnswer) {
     SegmentIndex log_index = index_logs({&archive, 1}).value();
     check_resolutions(log_index);
     EXPECT_LE(count_crashes(archive), history.crash_count);
+  }
+}
+
+TEST_P(SubsetTest, DamagedCopiesGiveNoWrongAnswer) {
+  const auto segments = log::find_segments(directory.get_path()).value();
+  const fs::path archive = directory.get_path() / "archive";
+  std::mt19937 random{GetParam()};
+  for (int round = 0; round < 5; ++round) {
+    SCOPED_TRACE(fmt::format("round {}", round));
+    remove_all(archive);
+    create_directory(archive);
+    for (std::size_t index = 0; index < segments.size(); ++index) {
+      const fs::path path = archive / fmt::format("{}.mlog", index);
+      copy_file(segments[index], path);
+      if (const std::size_t size = log::inspect_segment(path)->size; random() % 4 == 0) {
+        const std::size_t distance = random() % (round % 2 == 0 ? size : 10);
+        std::fstream{path}.seekp(static_cast<std::streamoff>(size - 1 - distance)).put('x');
+      }
+    }
+    SegmentIndex log_index = index_logs({&archive, 1}).value();
+    check_resolutions(log_index, true);
+    EXPECT_LE(count_crashes(archive), history.crash_count);
+  }
+}
+
+TEST_P(SubsetTest, TimeRangeOnlyFilters) {
+  const auto list_entries = [&](const timeline::Query& query, WallTime since, WallTime until) {
+    std::multiset<std::tuple<WallTime, std::string, std::optional<Epoch>, Role>> entries;
+    for (const timeline::Entry& entry : read_entries(states, query)) {
+      if (entry.time >= since && entry.time <= until) {
+        entries.emplace(entry.time, entry.kind, entry.epoch, entry.source);
+      }
+    }
+    return entries;
+  };
+  std::mt19937 random{GetParam()};
+  for (int round = 0; round < 10; ++round) {
+    const WallTime since{history.time.time_since_epoch() * (random() % 100) / 100};
+    const WallTime until = since + std::chrono::minutes{90};
+    EXPECT_EQ(list_entries({.has_all_robots = true, .since = since, .until = until}, since, until),
+              list_entries({.has_all_robots = true}, since, until));
   }
 }
 

@@ -50,6 +50,34 @@ class TimelineTest : public ReconcilerTest {
   }
 };
 
+TEST_F(TimelineTest, ListsEachCrashThatPrecedesRunsWithFullDisk) {
+  start_run(Role::gateway).crash();
+  // This limit allows `last-run`, but no segment.
+  std::optional<log::FileSizeLimit> limit{std::in_place, 200};
+  start_run(Role::gateway).crash();
+  start_run(Role::gateway).stop();
+  limit.reset();
+  for (int run = 0; run < 2; ++run) {
+    write_run(Role::gateway, kIncidentTime, {.opened = {opened}});
+    EXPECT_THAT(list_crashes(), testing::SizeIs(2));
+  }
+}
+
+TEST_F(TimelineTest, ListsCrashOfRunThatStartedOnFailingDisk) {
+  write_run(Role::gateway, kIncidentTime, {.opened = {opened}});
+  const auto path = make_config(Role::gateway).state_directory / "last-run";
+  const auto hidden_path = directory.get_path() / "hidden";
+  rename(path, hidden_path);
+  create_directory(path);  // No file can replace it.
+  SimulatedRun run = start_run(Role::gateway);
+  remove(path);
+  rename(hidden_path, path);
+  ASSERT_TRUE(run.commit_batch({.opened = {opened}}, kIncidentTime));
+  run.crash();
+  start_run(Role::gateway).stop();
+  EXPECT_THAT(list_crashes(), testing::SizeIs(1));
+}
+
 TEST_F(TimelineTest, SortsInTemporaryFilesAsInMemory) {
   // Enough entries for two levels of merges, with equal times, clock steps and counted runs.
   std::mt19937 random{7};
@@ -127,7 +155,7 @@ TEST_F(LateRobotTest, IndexesOnlySegmentsThatMentionTheRobot) {
     const auto input =
         timeline::read_timeline({&directory.get_path(), 1}, {.robot = robot}).value().input;
     EXPECT_LT(input.byte_count, related_size + unrelated_size / 2);
-    EXPECT_EQ(input.torn_tail_count, 0U);
+    EXPECT_EQ(input.torn_paths.size(), 0U);
   }
 }
 

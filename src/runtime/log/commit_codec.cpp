@@ -32,7 +32,8 @@ struct mpdgram::wire::Schema<mpdgram::log::WriterRecord> {
   using Record = log::WriterRecord;
   using Fields = FieldList<Field<1, &Record::run_id>, Field<2, &Record::crashed_run_id>,
                            Field<3, &Record::previous_segment_id>, Field<4, &Record::is_operator>,
-                           Field<5, &Record::keys, log::ConcatenatedKeys>>;
+                           Field<5, &Record::keys, log::ConcatenatedKeys>,
+                           Field<6, &Record::earlier_crashed_run_ids>>;
 };
 
 namespace mpdgram::log {

@@ -4,10 +4,14 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <bit>
 #include <cstdio>
+#include <random>
 
 #include <fmt/format.h>
+
+#include "base/checksum.h"
 
 namespace mpdgram::log {
 namespace {
@@ -17,7 +21,24 @@ tl::unexpected<Error> make_file_error(std::string_view verb, const std::filesyst
   return io::make_system_error(fmt::format("cannot {} {}", verb, path.string()), error_number);
 }
 
+/// A file handle has the inode's generation, which changes when its number is reused. Without a
+/// handle nothing proves an identity, so no two results are equal.
+std::uint64_t read_handle_identity(const io::FileDescriptor& file) {
+  alignas(file_handle) std::array<std::byte, sizeof(file_handle) + MAX_HANDLE_SZ> buffer{};
+  auto* const handle = reinterpret_cast<file_handle*>(buffer.data());
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  int mount_id = 0;
+  return ::name_to_handle_at(file.get(), "", handle, &mount_id, AT_EMPTY_PATH) == 0
+             ? compute_checksum(buffer)
+             : generate_identifier();
+}
+
 }  // namespace
+
+std::uint64_t generate_identifier() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>{1}(random);
+}
 
 Result<io::FileDescriptor> open_file(const std::filesystem::path& path, int flags) {
   io::FileDescriptor file{::open(path.c_str(), flags | O_CLOEXEC, 0666)};
@@ -31,6 +52,9 @@ Result<std::uint64_t> read_file_identity(const io::FileDescriptor& file) {
   struct statx status {};
   if (::statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0) {
     return io::make_system_error("statx");
+  }
+  if ((status.stx_mask & STATX_BTIME) == 0) {
+    return read_handle_identity(file);
   }
   // A deleted file's inode number is reused, but not with the same creation time.
   const std::uint64_t creation_time_ns =

@@ -19,6 +19,8 @@ namespace mpdgram::log {
 
 /// Returns a value that survives renaming and rebooting, and differs for a copy of `file`.
 [[nodiscard]] Result<std::uint64_t> read_file_identity(const io::FileDescriptor& file);
+/// Returns a random value other than 0.
+[[nodiscard]] std::uint64_t generate_identifier();
 
 // In the next three functions, `path` only names `file` in errors.
 

@@ -97,7 +97,8 @@ SegmentTail parse_segment_tail(const SegmentHeader& header, std::span<const std:
   const auto trailer = bytes.last(std::min(bytes.size(), kSegmentTrailerSize));
   for (const auto end : {finished, interrupted, restored, incomplete}) {
     if (std::ranges::equal(trailer, make_segment_trailer(header, end))) {
-      return {remove_trailing_zeros(bytes.first(bytes.size() - trailer.size())).size(), end};
+      const std::size_t trailer_offset = bytes.size() - trailer.size();
+      return {remove_trailing_zeros(bytes.first(trailer_offset)).size(), end, trailer_offset};
     }
   }
   return {bytes.size()};

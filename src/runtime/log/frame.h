@@ -62,6 +62,7 @@ struct SegmentTail {
   /// The size without the trailer and the zeros around it. The last frame may end in such zeros.
   std::size_t content_size = 0;
   std::optional<SegmentEnd> end;
+  std::size_t trailer_offset = 0;  ///< Only with an `end`.
 };
 
 /// `bytes` are the last bytes of the segment with `header`.

@@ -31,16 +31,19 @@ constexpr std::chrono::seconds kStallDuration{1};
 /// After this time, the rest of them are one commit, because new outcomes wait behind them.
 constexpr std::chrono::milliseconds kMaxCatchUpDuration{500};
 constexpr std::chrono::seconds kIdleRetryInterval{1};
+/// The records of a deleted segment are lost if the process crashes within this time.
+constexpr std::chrono::milliseconds kMaintenanceInterval{250};
 
 class ThreadedLogWriter final : public LogWriter {
  public:
   ThreadedLogWriter(const LogConfig& config, CommitFunction commit,
                     IntervalFunction get_min_interval, std::function<void()> prepare_log,
-                    io::Notifier notifier)
+                    std::function<bool()> maintain_log, io::Notifier notifier)
       : commit_timeout_(config.commit_timeout),
         max_backlog_records_(config.max_backlog_records),
         commit_(std::move(commit)),
         get_min_interval_(std::move(get_min_interval)),
+        maintain_log_(std::move(maintain_log)),
         notifier_(std::move(notifier)),
         thread_(io::start_background_thread(
             [this, prepare = std::move(prepare_log)](const std::stop_token& stop_token) {
@@ -118,16 +121,23 @@ class ThreadedLogWriter final : public LogWriter {
   /// Returns false at the end. After a failure, an idle writer gets an empty batch, whose commit
   /// shows whether the disk works again.
   bool wait_for_backlog(std::unique_lock<std::mutex>& lock, const std::stop_token& stop_token) {
-    const auto has_backlog = [this] { return !backlog_.empty(); };
-    if (error_message_.empty()) {
-      return backlog_changed_.wait(lock, stop_token, has_backlog);
+    while (!backlog_changed_.wait_for(
+        lock, stop_token, error_message_.empty() ? kMaintenanceInterval : kIdleRetryInterval,
+        [this] { return !backlog_.empty(); })) {
+      if (stop_token.stop_requested()) {
+        return false;
+      }
+      commit_start_time_ = SteadyClock::now();
+      lock.unlock();
+      const bool needs_commit = maintain_log_();
+      lock.lock();
+      commit_start_time_.reset();
+      if (backlog_.empty() && (needs_commit || !error_message_.empty())) {
+        LogBatch batch;
+        backlog_.add_batch(read_wall_time(), batch, false);
+      }
     }
-    if (!backlog_changed_.wait_for(lock, stop_token, kIdleRetryInterval, has_backlog) &&
-        !stop_token.stop_requested()) {
-      LogBatch batch;
-      backlog_.add_batch(read_wall_time(), batch, false);
-    }
-    return has_backlog();
+    return true;
   }
 
   void run_commits(const std::stop_token& stop_token) {
@@ -179,6 +189,7 @@ class ThreadedLogWriter final : public LogWriter {
   const std::size_t max_backlog_records_;
   CommitFunction commit_;
   IntervalFunction get_min_interval_;
+  std::function<bool()> maintain_log_;
   io::Notifier notifier_;
   std::atomic<bool> has_results_ = false;
   std::condition_variable_any backlog_changed_;
@@ -220,17 +231,22 @@ Result<std::unique_ptr<LogWriter>> open_log_writer(const LogConfig& config) {
           recover_log();
         }
         writer->observe_segments();
-        writer->record_previous_crash(read_wall_time());
+        writer->record_start(read_wall_time());
+      },
+      [writer] {
+        writer->retry_writes();
+        return writer->needs_commit();
       });
 }
 
 Result<std::unique_ptr<LogWriter>> start_log_writer(const LogConfig& config, CommitFunction commit,
                                                     IntervalFunction get_min_interval,
-                                                    std::function<void()> prepare_log) {
+                                                    std::function<void()> prepare_log,
+                                                    std::function<bool()> maintain_log) {
   return io::Notifier::open().map([&](io::Notifier notifier) -> std::unique_ptr<LogWriter> {
     return std::make_unique<ThreadedLogWriter>(config, std::move(commit),
                                                std::move(get_min_interval), std::move(prepare_log),
-                                               std::move(notifier));
+                                               std::move(maintain_log), std::move(notifier));
   });
 }
 

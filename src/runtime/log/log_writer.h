@@ -50,9 +50,11 @@ using CommitFunction = std::function<Result<void>(WallTime, const LogBatch&)>;
 using IntervalFunction = std::function<Duration()>;
 
 /// Returns a writer with the limits of `config` that calls `commit` instead of writing segments.
-/// Its thread first calls `prepare_log`.
+/// Its thread first calls `prepare_log`. While it is idle, it calls `maintain_log` four times per
+/// second, and commits an empty batch if that returns true.
 [[nodiscard]] Result<std::unique_ptr<LogWriter>> start_log_writer(
     const LogConfig& config, CommitFunction commit,
-    IntervalFunction get_min_interval = Duration::zero, std::function<void()> prepare_log = [] {});
+    IntervalFunction get_min_interval = Duration::zero, std::function<void()> prepare_log = [] {},
+    std::function<bool()> maintain_log = [] { return false; });
 
 }  // namespace mpdgram::log

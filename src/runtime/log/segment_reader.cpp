@@ -97,7 +97,9 @@ Result<void> read_header_and_tail(SegmentFile& file, const Result<std::uint64_t>
             tail.content_size = find_copied_padding(content, tail_offset);
             std::ranges::fill(content.subspan(tail.content_size), std::byte{0});
           }
-          file.size = tail_offset + tail.content_size;
+          // A finished segment has no padding, so zeros in place of its last frame are damage.
+          file.size = tail_offset +
+                      (tail.end == SegmentEnd::finished ? tail.trailer_offset : tail.content_size);
           file.end = tail.end;
           file.end_time = read_last_commit_time(bytes, file.header->version);
         }
@@ -136,7 +138,7 @@ Result<SegmentDamage> parse_segment(std::span<const std::byte> segment,
     return is_header_torn(segment) ? SegmentDamage{.torn_size = segment.size()}
                                    : SegmentDamage{.corrupt_ranges = {{0, segment.size()}}};
   }
-  SegmentDamage damage;
+  SegmentDamage damage{.end_offset = (*header)->get_size()};
   CommitDecoder decoder{(*header)->version};
   const std::size_t content_size = parse_segment_tail(**header, segment).content_size;
   Commit commit;
@@ -155,6 +157,7 @@ Result<SegmentDamage> parse_segment(std::span<const std::byte> segment,
       add_corrupt_range(damage, {offset, end_offset - offset});
     }
     offset = end_offset;
+    damage.end_offset = damage.torn_size == 0 ? offset : damage.end_offset;
   }
   return damage;
 }
@@ -192,7 +195,13 @@ Result<SegmentDamage> read_segment(const SegmentFile& file, const CommitVisitor&
       .and_then([&](const std::vector<std::byte>& segment) {
         return parse_segment(segment, visitor, file.compute_payload_checksum);
       })
-      .map([&](const SegmentDamage& damage) {
+      .map([&](SegmentDamage damage) {
+        // Its writer has synced every frame, so no crash explains a torn one.
+        if (file.end == SegmentEnd::finished && damage.end_offset < file.size) {
+          add_corrupt_range(damage, {damage.end_offset, file.size - damage.end_offset});
+          damage.torn_size = 0;
+          damage.end_offset = file.size;
+        }
         return !file.header && has_segment_id(file.path)
                    ? SegmentDamage{.corrupt_ranges = {{0, file.size}}}
                    : damage;

@@ -25,6 +25,8 @@ struct SegmentDamage {
   std::vector<ByteRange> corrupt_ranges;
   /// The size of an incomplete last commit, as a crash or a full disk leaves it.
   std::size_t torn_size = 0;
+  /// Where the torn commit or the padding starts.
+  std::size_t end_offset = 0;
 };
 
 /// The argument is valid during the call.

@@ -39,7 +39,7 @@ SegmentWriter::~SegmentWriter() {
 }
 
 Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
-  if (count_records(batch) == 0 && !has_failed_) {
+  if (count_records(batch) == 0 && !needs_commit()) {
     return {};
   }
   if (segment_ && needs_rotation()) {
@@ -117,12 +117,27 @@ void SegmentWriter::update_retained_records(WallTime time, const LogBatch& batch
                 [&](const auto& entry) { return !connection_ids.contains(entry.first); });
 }
 
-void SegmentWriter::record_previous_crash(WallTime time) {
+void SegmentWriter::record_start(WallTime time) {
+  retry_writes();
   if (config_.run && config_.run->take_crash()) {
     apply_retention();
     // After a failure, the first segment that has records states it.
     has_failed_ = !check_free_space().and_then([&] { return commit_to_new_segment(time, {}); });
   }
+}
+
+void SegmentWriter::retry_writes() {
+  if (config_.run) {
+    config_.run->save_state();
+  }
+  if (segment_ &&
+      !std::ranges::all_of(unfinished_segments_, &AppendFile::has_path, &Segment::file)) {
+    finish_segments();
+  }
+}
+
+bool SegmentWriter::needs_commit() const {
+  return has_failed_ || (segment_ && !segment_->file.has_path());
 }
 
 Duration SegmentWriter::get_min_commit_interval() const {
@@ -212,6 +227,9 @@ Result<void> SegmentWriter::commit_to_open_segment(WallTime time, const LogBatch
 }
 
 Result<void> SegmentWriter::commit_to_new_segment(WallTime time, const LogBatch& batch) {
+  if (config_.run) {
+    config_.run->save_state();  // Otherwise the next start takes this segment for no crashed run's.
+  }
   LogBatch first_batch = batch;
   first_batch.events.insert(first_batch.events.begin(), retained_events_.begin(),
                             retained_events_.end());
@@ -248,6 +266,9 @@ Result<void> SegmentWriter::commit_to_new_segment(WallTime time, const LogBatch&
   if (result) {
     ++next_segment_index_;
     latest_segment_id_ = segment_->header.segment_id;
+    if (config_.run) {
+      config_.run->handle_durable_segment();
+    }
   } else if (segment_) {
     // The file holds nothing that was confirmed, and a full disk must not fill with such files.
     ::unlink(temporary_path.c_str());

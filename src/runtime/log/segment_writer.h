@@ -29,12 +29,17 @@ class SegmentWriter {
 
   /// Calls Retention::observe_segments.
   void observe_segments();
-  /// Succeeds once the records of `batch` are durable. An empty one is written only after a
-  /// failure. The next commit repeats what retain_command_ranges and retain_sent_bounds keep of a
-  /// failed one.
+  /// Succeeds once the records of `batch` are durable. An empty one is written only if
+  /// needs_commit. The next commit repeats what retain_command_ranges and retain_sent_bounds keep
+  /// of a failed one.
   [[nodiscard]] Result<void> commit_batch(WallTime time, const LogBatch& batch);
-  /// If the previous run has crashed, one writer of this run starts a segment, which states that.
-  void record_previous_crash(WallTime time);
+  /// Makes the start of the run durable. If an earlier one has crashed, one writer of this run
+  /// starts a segment, which states that.
+  void record_start(WallTime time);
+  /// Repeats the failed writes of files other than the current segment. For an idle writer.
+  void retry_writes();
+  /// Returns true if the latest commit has failed, or the current segment has left its path.
+  [[nodiscard]] bool needs_commit() const;
   /// Returns how long after the start of a commit the next one should start at the earliest.
   [[nodiscard]] Duration get_min_commit_interval() const;
 

@@ -19,6 +19,17 @@ struct WriterRecord {
   std::uint64_t previous_segment_id = 0;
   bool is_operator = false;
   std::vector<PublicKey> keys;  ///< The endpoint's key, and then a gateway's previous ones.
+  /// Runs before the preceding one that have crashed, if no segment may have stated that.
+  std::vector<RunId> earlier_crashed_run_ids;
+
+  /// Returns every run whose crash the record states, the oldest first.
+  [[nodiscard]] std::vector<RunId> list_crashes() const {
+    std::vector<RunId> run_ids = earlier_crashed_run_ids;
+    if (crashed_run_id != RunId{}) {
+      run_ids.push_back(crashed_run_id);
+    }
+    return run_ids;
+  }
   friend bool operator==(const WriterRecord&, const WriterRecord&) = default;
 };
 

@@ -1,5 +1,7 @@
 #include "runtime/reconcile/coverage.h"
 
+#include <functional>
+
 namespace mpdgram::reconcile {
 namespace {
 
@@ -16,15 +18,8 @@ Coverage::Coverage(const SegmentIndex& log_index, bool is_snapshot)
   }
   for (const InputSegment& segment : log_index.segments) {
     if (segment.file.writer) {
-      crashed_run_ids_.insert(segment.file.writer->crashed_run_id);
-    }
-  }
-  for (const auto& [key, connection] : log_index.connections) {
-    for (const Role role : kRoles) {
-      if (!connection.appearances[role].empty()) {
-        first_segment_indexes_[{role, key.get_key(role), key.robot_key, key.epoch}] =
-            connection.appearances[role].front().segment_index;
-      }
+      std::ranges::copy(segment.file.writer->list_crashes(),
+                        std::inserter(crashed_run_ids_, crashed_run_ids_.end()));
     }
   }
 }
@@ -49,6 +44,15 @@ bool Coverage::is_corrupt_copy(std::size_t segment_index) const {
          (is_snapshot_ || (tail != Tail::finished && tail != Tail::crashed));
 }
 
+bool Coverage::has_damaged_copy(const Appearance& appearance) const {
+  const std::size_t index = appearance.segment_index;
+  const log::SegmentFile& file = log_index_.segments[index].file;
+  const bool has_damage =
+      corrupt_paths_.contains(file.path) ||
+      (log_index_.input.torn_paths.contains(file.path) && classify_tail(index) == Tail::crashed);
+  return is_corrupt_copy(index) || (has_damage && !file.is_original);
+}
+
 bool Coverage::is_successor(const Appearance& earlier, const Appearance& later) const {
   return classify_tail(earlier.segment_index) == Tail::finished &&
          log_index_.segments[earlier.segment_index].name.segment_index + 1 ==
@@ -59,17 +63,15 @@ std::vector<SequenceInterval> Coverage::get_covered_sequences(const ConnectionKe
                                                               Role receiver) const {
   const ConnectionIndex& connection = log_index_.connections.at(key);
   const std::vector<Appearance>& appearances = connection.appearances[receiver];
-  if (appearances.empty()) {
-    return {is_lost_in_crash(key, receiver) ? SequenceInterval{0, log::kSequenceLimit}
-                                            : SequenceInterval{}};
+  // Another state directory with the same key may have a connection that no segment mentions.
+  if (appearances.empty() ||
+      std::ranges::any_of(appearances, std::bind_front(&Coverage::has_damaged_copy, this))) {
+    return {};
   }
   // Deliveries are logged in order, so consecutive segments cover all between their first and last.
   std::vector<SequenceInterval> intervals;
   const Appearance* previous = nullptr;
   for (const Appearance& appearance : appearances) {
-    if (is_corrupt_copy(appearance.segment_index)) {
-      return {};
-    }
     if (previous == nullptr || !is_successor(*previous, appearance)) {
       intervals.emplace_back();
     }
@@ -84,37 +86,6 @@ std::vector<SequenceInterval> Coverage::get_covered_sequences(const ConnectionKe
     intervals.back().end = log::kSequenceLimit;
   }
   return intervals;
-}
-
-// Within a run, one worker has all connections of a robot. The connection was therefore opened in
-// one of the segments from its predecessor's opening to its successor's.
-bool Coverage::is_lost_in_crash(const ConnectionKey& key, Role receiver) const {
-  const auto find_bound = [&](Epoch epoch) {
-    return first_segment_indexes_.lower_bound(
-        {receiver, key.get_key(receiver), key.robot_key, epoch});
-  };
-  const auto next = find_bound(key.epoch);
-  if (is_operator(key, receiver) || next == find_bound(Epoch{}) ||
-      next == find_bound(Epoch{~std::uint64_t{0}})) {
-    return false;
-  }
-  const std::vector<InputSegment>& segments = log_index_.segments;
-  const auto is_finished = [this](std::optional<std::size_t> index) {
-    return index && classify_tail(*index) == Tail::finished;
-  };
-  std::size_t last_index = std::prev(next)->second;
-  while (is_finished(last_index) && segments[last_index].successor) {
-    last_index = *segments[last_index].successor;
-  }
-  std::size_t first_index = next->second;
-  while (is_finished(segments[first_index].predecessor)) {
-    first_index = *segments[first_index].predecessor;
-  }
-  const auto& crashed_writer = segments[last_index].file.writer;
-  const auto& next_writer = segments[first_index].file.writer;
-  return classify_tail(last_index) == Tail::crashed && crashed_writer && next_writer &&
-         next_writer->previous_segment_id == 0 &&
-         next_writer->crashed_run_id == crashed_writer->run_id;
 }
 
 std::vector<SequenceInterval> Coverage::get_logged_sends(const ConnectionKey& key,

@@ -3,9 +3,7 @@
 // Decides which parts of an endpoint's log are among the inputs. It uses only what the segments
 // state, never their locations, so any subset or arrangement of them gives true answers.
 
-#include <map>
 #include <set>
-#include <tuple>
 #include <vector>
 
 #include "runtime/reconcile/segment_index.h"
@@ -48,21 +46,18 @@ class Coverage {
     stopped,   ///< The log stops here, and may lack records that were confirmed.
     partial,   ///< The original has, or will have, further commits.
   };
-  /// The writer's role and key, the robot, and the epoch.
-  using EpochKey = std::tuple<Role, PublicKey, PublicKey, Epoch>;
 
   [[nodiscard]] Tail classify_tail(std::size_t segment_index) const;
   [[nodiscard]] bool is_corrupt_copy(std::size_t segment_index) const;
+  /// Returns true if damage to a copy may have removed records that the writer's disk has.
+  [[nodiscard]] bool has_damaged_copy(const Appearance& appearance) const;
   /// For two appearances of one connection.
   [[nodiscard]] bool is_successor(const Appearance& earlier, const Appearance& later) const;
-  /// For a connection that no segment of `receiver` mentions.
-  [[nodiscard]] bool is_lost_in_crash(const ConnectionKey& key, Role receiver) const;
 
   const SegmentIndex& log_index_;
   bool is_snapshot_;
   std::set<std::string> corrupt_paths_;
   std::set<log::RunId> crashed_run_ids_;
-  std::map<EpochKey, std::size_t> first_segment_indexes_;  ///< Of each logged connection.
 };
 
 }  // namespace mpdgram::reconcile

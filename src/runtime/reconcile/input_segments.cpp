@@ -23,19 +23,25 @@ log::SegmentName get_segment_name(const log::SegmentFile& file) {
                      : log::parse_segment_name(file.path).value_or(log::SegmentName{});
 }
 
-std::size_t count_intact_bytes(const log::SegmentFile* file) {
+struct CopyState {
+  std::size_t intact_size = 0;
+  bool is_corrupt = true;
+};
+
+CopyState check_copy(const log::SegmentFile* file) {
   const auto damage = log::read_segment(*file, [](const log::Commit& /*commit*/) {});
   if (!damage) {
-    return 0;
+    return {};
   }
-  std::size_t size = file->size;
+  std::size_t size = damage->end_offset;
   for (const log::ByteRange& range : damage->corrupt_ranges) {
     size -= std::min(size, range.size);
   }
-  return size;
+  return {size, !damage->corrupt_ranges.empty()};
 }
 
-/// Removes and reports each corrupt copy of a segment, if another copy has more intact bytes.
+/// Removes each copy of a segment of which another has more intact bytes, and reports it if it is
+/// corrupt.
 void remove_corrupt_copies(std::vector<InputSegment>& copies, SkippedInput& skipped) {
   std::map<std::uint64_t, std::vector<log::SegmentFile*>> files_by_id;
   for (InputSegment& copy : copies) {
@@ -47,12 +53,15 @@ void remove_corrupt_copies(std::vector<InputSegment>& copies, SkippedInput& skip
     if (files.size() < 2) {
       continue;
     }
-    std::vector<std::size_t> intact_sizes(files.size());
-    std::ranges::transform(files, intact_sizes.begin(), count_intact_bytes);
+    std::vector<CopyState> states(files.size());
+    std::ranges::transform(files, states.begin(), check_copy);
+    const std::size_t max_size = std::ranges::max(states, {}, &CopyState::intact_size).intact_size;
     for (std::size_t index = 0; index < files.size(); ++index) {
-      if (intact_sizes[index] < std::min(files[index]->size, std::ranges::max(intact_sizes))) {
-        skipped.add_segment_error(
-            {std::exchange(files[index]->path, {}) + ": this copy is corrupt, so another is read"});
+      if (states[index].intact_size < max_size) {
+        const std::string path = std::exchange(files[index]->path, {});
+        if (states[index].is_corrupt) {
+          skipped.add_segment_error({path + ": this copy is corrupt, so another is read"});
+        }
       }
     }
   }

@@ -169,7 +169,7 @@ class JsonWriter final : public FindingWriter {
     summary["connections"] = input.connection_count;
     summary["segments"] = input.segment_count;
     summary["bytes"] = input.byte_count;
-    summary["torn_tails"] = input.torn_tail_count;
+    summary["torn_tails"] = input.torn_paths.size();
     Json& corruption = summary["corruption"] = Json::array();
     for (const auto& [path, bytes] : input.corrupt_ranges) {
       corruption.push_back(
@@ -212,7 +212,7 @@ std::unique_ptr<FindingWriter> make_csv_writer(std::ostream& stream) {
 std::string format_summary(const InputSummary& input, const ResolutionCounts& counts) {
   std::string text = fmt::format("{:16}{} connections, {} segments, {} bytes, {} torn tails\n",
                                  "logs", input.connection_count, input.segment_count,
-                                 input.byte_count, input.torn_tail_count);
+                                 input.byte_count, input.torn_paths.size());
   text += fmt::format("{:16}{}\n", "refused", input.refused_count);
   const Json groups = group_counts(counts);
   for (const auto& group : groups.items()) {

@@ -299,7 +299,9 @@ SegmentIndex index_segments(std::vector<InputSegment> segments, SkippedInput ski
       continue;
     }
     log_index.input.byte_count += file.size;
-    log_index.input.torn_tail_count += damage->torn_size > 0 ? 1 : 0;
+    if (damage->torn_size > 0) {
+      log_index.input.torn_paths.insert(file.path);
+    }
     for (const log::ByteRange& bytes : damage->corrupt_ranges) {
       log_index.input.corrupt_ranges.push_back({file.path, bytes});
     }

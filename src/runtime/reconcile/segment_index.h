@@ -54,7 +54,7 @@ struct InputSummary {
   std::size_t connection_count = 0;
   std::uint64_t byte_count = 0;
   std::uint64_t refused_count = 0;
-  std::size_t torn_tail_count = 0;
+  std::set<std::string> torn_paths;  ///< Of the segments with a torn tail.
   std::vector<CorruptRange> corrupt_ranges;
   SkippedInput skipped;
 

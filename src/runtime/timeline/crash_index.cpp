@@ -5,6 +5,8 @@
 namespace mpdgram::timeline {
 namespace {
 
+constexpr std::uint16_t kWriterRecordVersion = 4;
+
 struct RunSegments {
   const log::SegmentFile* last = nullptr;
   const log::SegmentFile* restart = nullptr;
@@ -22,8 +24,9 @@ std::map<log::RunId, RunSegments> find_stated_crashes(
     std::span<const reconcile::InputSegment> segments) {
   std::map<log::RunId, RunSegments> runs;
   for (const auto& [file, name, predecessor, successor] : segments) {
-    if (file.writer && file.writer->crashed_run_id != log::RunId{}) {
-      RunSegments& run = runs[file.writer->crashed_run_id];
+    for (const log::RunId run_id :
+         file.writer ? file.writer->list_crashes() : std::vector<log::RunId>{}) {
+      RunSegments& run = runs[run_id];
       run.is_crash_stated = true;
       if (file.writer->previous_segment_id == 0 &&
           (run.restart == nullptr || file.start_time < run.restart->start_time)) {
@@ -49,7 +52,10 @@ CrashIndex index_crashes(std::span<const reconcile::InputSegment> segments) {
   for (const auto& [file, name, predecessor, successor] : segments) {
     if (!file.writer && was_open_at_crash(file, false)) {
       crashes.open_segment_ids.insert(file.header->segment_id);
-      crashes.last_segment_ids.insert(file.header->segment_id);
+      // If the record is only damaged, other segments state the same crash.
+      if (file.header->version < kWriterRecordVersion) {
+        crashes.last_segment_ids.insert(file.header->segment_id);
+      }
     }
     if (!file.writer || successor) {
       continue;

@@ -12,8 +12,8 @@ namespace mpdgram::timeline {
 struct CrashIndex {
   /// The one with the run's last commit. A segment without a WriterRecord counts as a run.
   std::set<std::uint64_t> last_segment_ids;
-  /// The first of the next run, if the inputs have no segment that was open at the crash.
-  std::set<std::uint64_t> restart_segment_ids;
+  /// The first that states the crash, if the inputs have no segment that was open at the crash.
+  std::multiset<std::uint64_t> restart_segment_ids;
   /// Those of every worker that were open at a crash.
   std::set<std::uint64_t> open_segment_ids;
 };

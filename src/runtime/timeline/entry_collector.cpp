@@ -38,7 +38,8 @@ Result<void> EntryCollector::read_segment(const reconcile::InputSegment& segment
   connections_.clear();
   open_connection_ids_.clear();
   const std::uint64_t segment_id = file.header->segment_id;
-  if (crashes_.restart_segment_ids.contains(segment_id) && file.start_time) {
+  for (auto count = crashes_.restart_segment_ids.count(segment_id); count > 0 && file.start_time;
+       --count) {
     add_entry({}, {.time = *file.start_time, .kind = "crash", .detail = "before_restart"});
   }
   std::optional<WallTime> last_time;

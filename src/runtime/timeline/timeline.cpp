@@ -15,7 +15,7 @@ namespace {
 using reconcile::InputSegment;
 using reconcile::SegmentIndex;
 
-/// An event may precede its commit by this much on a slow disk.
+/// An event may precede the commit that follows it by this much, unless the disk fails or stalls.
 constexpr std::chrono::minutes kMaxCommitDelay{1};
 constexpr Epoch kLatestEpoch{~std::uint64_t{0}};
 
@@ -33,11 +33,23 @@ bool may_overlap_range(const log::SegmentFile& file, const Query& query) {
          (*file.start_time <= query.until && *file.end_time >= query.since);
 }
 
+/// A segment's first commit has the events since the previous segment's last one, and those since
+/// the start of the run if there is none, however long the disk has failed.
+bool may_have_delayed_events(const std::vector<InputSegment>& segments, const InputSegment& segment,
+                             const Query& query) {
+  const auto is_after_range = [&](const log::SegmentFile& file) {
+    return file.end_time && *file.end_time - kMaxCommitDelay > query.until;
+  };
+  return segment.file.writer && segment.file.start_time >= query.since &&
+         !(segment.predecessor && is_after_range(segments[*segment.predecessor].file));
+}
+
 std::vector<InputSegment> select_segments(const std::vector<InputSegment>& segments,
                                           const Query& query) {
   std::vector<InputSegment> selected;
   for (const InputSegment& segment : segments) {
-    if (may_overlap_range(segment.file, query)) {
+    if (may_overlap_range(segment.file, query) ||
+        may_have_delayed_events(segments, segment, query)) {
       selected.push_back({segment.file, segment.name});
     }
   }
@@ -169,6 +181,7 @@ Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths, con
   if (!segments) {
     return tl::unexpected{segments.error()};
   }
+  reconcile::link_segments(*segments);
   SegmentIndex log_index =
       index_related_segments(select_segments(*segments, query), query, skipped);
   NameTable names = build_name_table(log_index);
@@ -181,7 +194,6 @@ Result<Timeline> read_timeline(std::span<const std::filesystem::path> paths, con
   if (!robot_keys) {
     return tl::unexpected{robot_keys.error()};
   }
-  reconcile::link_segments(*segments);
   const CrashIndex crashes = index_crashes(*segments);
   Timeline timeline{.has_all_robots = query.has_all_robots,
                     .entries = EntrySorter{query.max_buffered_count},

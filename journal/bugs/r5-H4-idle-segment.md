@@ -1,0 +1,27 @@
+# H4: an idle endpoint did not rewrite a replaced or deleted segment
+
+## Found by
+
+A model that tested the administration.
+
+## Symptom
+
+A backup was restored into an idle gateway's `log/`, and the gateway was killed 15 s later. 1,005 of 1,237 `delivered` datagrams had no record.
+
+## Cause
+
+Only a commit with records, or the exit, compared the open file with its path.
+
+## Fix
+
+An idle writer checks the path four times per second, as a busy one does, and then commits an empty batch. That takes the existing route: the old segment
+is written again, and a new one starts. It also repeats a rewrite that has failed. A crash within those 250 ms still loses the records, because
+nothing can keep a file that somebody else deletes.
+
+## Test
+
+`LiveSegmentTest.IdleWriterRewritesReplacedOrDeletedSegment`.
+
+## Cost
+
+Four wake-ups per second for each idle log.
