@@ -22,5 +22,5 @@ Only the chosen ones were built. The others were decided by their failure cases.
 ## What remains
 
 - A key that the endpoint never had an address for is forgotten after 4,096 later revocations. It matters only if someone then configures that key. Bounded memory cannot hold an unbounded set.
-- A gateway accepts the revocation of an authority that it no longer has if the signer is its first authority. Otherwise the same input is a mistyped key, which would revoke nothing, so it is still refused, with both remedies.
+- A gateway accepts the revocation of an authority that it no longer has if the signer is its only one. Otherwise the same input is a mistyped key, which would revoke nothing, so it is still refused, with both remedies.
 - Damage to the version line of a file of 0.4.0 leaves its revocations without a version.

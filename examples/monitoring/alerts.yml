@@ -28,23 +28,28 @@ groups:
         expr: group by (robot) (robot_instance:mpdgram_online)
 
       # In Unix time: when a gateway heard each robot, and when a robot closed its connection or was
-      # revoked.
+      # revoked. Only the revocation at the last gateway that heard it counts, because the others'
+      # did not silence it.
       - record: robot_instance:mpdgram_online_time
         expr: max by (robot, instance) (timestamp(mpdgram_robot_online))
+      - record: robot_instance:mpdgram_last_online_time
+        expr: max_over_time(robot_instance:mpdgram_online_time[1h])
+      - record: robot:mpdgram_last_online_time
+        expr: max by (robot) (robot_instance:mpdgram_last_online_time)
       - record: robot:mpdgram_close_time
         expr: >
           max by (robot)
           (timestamp(mpdgram_robot_close_age_seconds) - mpdgram_robot_close_age_seconds
-           or timestamp(mpdgram_robot_revoked))
+           or timestamp(mpdgram_robot_revoked) and on (robot, instance)
+           robot_instance:mpdgram_last_online_time == on (robot) group_left robot:mpdgram_last_online_time)
 
       # When each robot was last heard that has disappeared in the past hour without closing its
       # connection. The margin of two seconds covers the age of a scrape's samples.
       - record: robot:mpdgram_silence_time
         expr: >
-          max by (robot) (max_over_time(robot_instance:mpdgram_online_time[1h]))
+          robot:mpdgram_last_online_time
           unless robot:mpdgram_online
-          unless max_over_time(robot:mpdgram_close_time[1h]) + 2
-          >= max by (robot) (max_over_time(robot_instance:mpdgram_online_time[1h]))
+          unless max_over_time(robot:mpdgram_close_time[1h]) + 2 >= robot:mpdgram_last_online_time
 
       # 1 for each of them that is still enrolled. Unless /metrics/enrolled is scraped, that is assumed.
       - record: robot:mpdgram_lost

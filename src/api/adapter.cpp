@@ -405,6 +405,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   [[nodiscard]] DatagramCounters get_reported_counters(PeerId robot) const override {
     return get_core().get_reported_counters(robot);
   }
+  [[nodiscard]] bool has_newer_list(PeerId robot) const override {
+    return fleet_.is_newer(get_core().get_robot_list_id(robot), gateway_list_id_);
+  }
 
  private:
   SocketAddress listen_address_;

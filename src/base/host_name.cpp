@@ -46,10 +46,24 @@ bool is_host(std::string host) {
   return host.size() <= kMaxDnsNameSize && std::ranges::all_of(labels, is_dns_label);
 }
 
+/// Returns true if `host` is an IPv4 address with a number whose leading 0 changes its value.
+bool has_octal_number(const std::string& host) {
+  std::vector<std::string> numbers;
+  boost::split(numbers, host, boost::is_any_of("."));
+  return host.find_first_not_of("0123456789.") == std::string::npos &&
+         std::ranges::any_of(numbers, [](const std::string& number) {
+           return number.starts_with('0') && number.find_first_not_of('0') < number.size() - 1;
+         });
+}
+
 }  // namespace
 
 Result<HostPort> parse_host_port(std::string_view text) {
   return split_host_port(text).and_then([](const HostPort& parts) -> Result<HostPort> {
+    if (has_octal_number(parts.host)) {
+      return make_error("{} has a number with a leading 0, which would be octal; remove the zeros",
+                        quote_text(parts.host));
+    }
     if (!is_host(parts.host)) {
       return make_error(
           "{} is not an IP address or a host name, which has labels of 1 to {} ASCII letters, "

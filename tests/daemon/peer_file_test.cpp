@@ -125,6 +125,19 @@ TEST_F(PeerReloaderTest, AppendsPostponeNoRemoval) {
   EXPECT_NE(names.find("a b c d e "), std::string::npos) << names;
 }
 
+TEST_F(PeerReloaderTest, ChangingFileWithoutFinalLineBreakKeepsItsLastKey) {
+  std::string text = first_line.substr(0, first_line.size() - 1);
+  PeerReloader unlimited{
+      path, {}, load_peers(path, {}).value(), [](const auto& /*peers*/) { return Result<void>{}; }};
+  std::vector<Peer> peers;
+  for (int index = 0; index < 2 * PeerFileWatcher::kMinPollCount; ++index) {
+    text.insert(0, make_line("r" + std::to_string(index)));
+    rename(write_file("next", text), path);
+    peers = unlimited.poll_peers(false).value_or(peers);
+  }
+  EXPECT_THAT(peers, testing::Contains(testing::Field(&Peer::name, "a")));
+}
+
 TEST_F(PeerReloaderTest, SlowRewriteRevokesNobody) {
   std::string text;
   for (char name = 'a'; name <= 'z'; ++name) {
@@ -300,6 +313,20 @@ TEST_F(InvalidPeerFileTest, FileThatEndsWithinAnyLineRevokesNobody) {
     }
   }
   EXPECT_EQ(reload_file("operators", "x " + get_key('x') + " superv"), "abcdefghijklxy");
+}
+
+TEST_F(InvalidPeerFileTest, FileThatEndsBeforeRoleMakesNoObserverDriver) {
+  const std::string entry = "x " + get_key('x');
+  ASSERT_EQ(reload_file("operators", entry + " observer\n" + lines['y']), "abcdefghijklxy");
+  for (const std::string& text : {entry, entry + " ", lines['y'] + entry, lines['y'] + entry + "\t",
+                                  "z " + get_key('x'), "z " + make_public_key() + " "}) {
+    ASSERT_EQ(reload_file("operators", text).size(), kRobots.size() + 2) << text;
+    EXPECT_THAT(reloader->get_error(), HasSubstr("may end before its role"));
+    EXPECT_EQ(std::ranges::count(peers, PeerRole::observer, &Peer::role), 1);
+  }
+  EXPECT_EQ(reload_file("operators", entry + "\ny " + get_key('y')), "abcdefghijklxy");
+  EXPECT_EQ(std::ranges::count(peers, PeerRole::observer, &Peer::role), 0);
+  EXPECT_EQ(reloader->get_error(), "");
 }
 
 TEST_F(InvalidPeerFileTest, ErrorMessageOfGeneratorRevokesNobody) {

@@ -227,6 +227,16 @@ def test_revoked_robots_are_not_lost(online_rules: RuleTest) -> None:
     online_rules.check_alerts(10)
 
 
+def test_revocation_at_another_gateway_hides_no_later_outage(online_rules: RuleTest) -> None:
+    online_rules.add_gateway("g1")
+    online_rules.add_connection(9, "g1")
+    for index in range(6, 9):
+        online_rules.add_connection(index, end=2)
+        online_rules.add_series("mpdgram_robot_revoked", {2: 1}, robot=f"r{index}")
+        online_rules.add_connection(index, "g1", start=2, end=5)
+    online_rules.check_alerts(10, "RobotsLost")
+
+
 @pytest.mark.parametrize("enrolled_count, expected_alerts", [(9, ["RobotsLost"]), (8, [])])
 def test_only_enrolled_robots_are_lost_if_their_names_are_scraped(
         online_rules: RuleTest, enrolled_count: int, expected_alerts: list[str]) -> None:

@@ -93,11 +93,14 @@ def test_stalled_write_does_not_delay_revocation_or_status(fleet):
     assert link.gateway.get_status()
 
 
-def test_gateway_starts_and_delivers_on_full_disk(fleet):
+@pytest.mark.parametrize("is_socket_refused", [False, True])
+def test_gateway_starts_and_delivers_on_full_disk(fleet, is_socket_refused):
     namespace = ["unshare", "--map-root-user", "--mount"]
     if subprocess.run([*namespace, "mount", "-t", "tmpfs", "none", fleet.directory]).returncode:
         pytest.skip("mounting a small file system needs a mount namespace")
-    script = """mkdir "$0" && mount -t tmpfs -o size=64k none "$0" &&
+    # Without a free inode, a socket cannot be created, as on a full XFS.
+    options = "size=64k,nr_inodes=2" if is_socket_refused else "size=64k"
+    script = f"""mkdir "$0" && mount -t tmpfs -o {options} none "$0" &&
                 head -c 65536 /dev/zero >"$0/filler" && exec "$@" """
     key = fleet.authorize_robot("r1")
     client, server = fleet.open_application(), fleet.open_application()

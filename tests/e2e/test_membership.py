@@ -78,6 +78,18 @@ def test_robot_keeps_added_gateway_despite_restart_bad_list_and_old_list(fleet, 
     wait_for_list(link.robot, version=3)
 
 
+def test_gateway_with_list_of_revoked_authority_is_behind(fleet, link, authorities):
+    gateway = link.gateways[0]
+    write_list(fleet, 2, gateway.contact, f"revoked-authority {authorities[0].public_key}",
+               authority=authorities[1])
+    wait_for_list(link.robot, version=2)
+    assert gateway.stop() == 0
+    write_list(fleet, 1000, gateway.contact)
+    gateway.start()
+    link.send_uplink(b"after the restart")
+    wait_for_list(gateway, version=1000, peers_with_newer_list=["r1"], peers_with_older_list=[])
+
+
 def test_status_shows_previous_key_until_robot_has_learned_the_new_one(fleet, link):
     gateway = link.gateways[0]
     replace_key(fleet, gateway)

@@ -187,6 +187,21 @@ TEST_F(LiveSegmentTest, FailedSegmentHasNoTrailerUntilItHasSuccessor) {
   EXPECT_EQ(inspect_segment(segment)->end, std::nullopt);
 }
 
+TEST_F(LiveSegmentTest, RestoredCopyDoesNotSuspendRetentionOfLaterSegments) {
+  for (int run = 0; run < 3; ++run) {
+    ASSERT_TRUE(SegmentWriter{config}.commit_batch(read_wall_time() - 72h, make_delivery_batch(0)));
+    fs::last_write_time(list_segments().back(), fs::file_time_type::clock::now() - 48h);
+  }
+  const auto segments = list_segments();
+  fs::copy(segments[0], copy_path);
+  fs::rename(copy_path, segments[0]);
+  config.retention = 24h;
+  config.write_times = std::make_shared<SegmentWriteTimes>();
+  ASSERT_TRUE(SegmentWriter{config}.commit_batch({}, make_delivery_batch(0)));
+  EXPECT_TRUE(exists(segments[0]));
+  EXPECT_FALSE(exists(segments[1]));
+}
+
 TEST_F(LiveSegmentTest, ClockStepExpiresNoSegmentOfAnotherWorker) {
   config.retention = 24h;
   config.max_segment_size = 1;

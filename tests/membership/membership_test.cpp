@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "core/membership/gateway_groups.h"
+#include "known_issues/expected_failure.h"
 #include "membership/test_gateways.h"
 
 namespace mpdgram::membership {
@@ -201,6 +202,16 @@ TEST_F(MembershipTest, GatewayAcceptsRevocationOfAuthorityThatItNoLongerHas) {
   const SignedList signed_list = sign_test_list(list, 1);
   ASSERT_TRUE(fleet.check_list(signed_list));
   EXPECT_TRUE(fleet.check_successor(signed_list, {}));
+}
+
+TEST_F(MembershipTest, GatewayWithSeveralAuthoritiesAcceptsRevocationOfRemovedOne) {
+  GatewayList list = make_list(2, {make_gateway(0)});
+  list.revoked_authority = get_authority_key(0);
+  const FleetIdentity fleet{{get_authority_key(1), get_authority_key(2)}};
+  const SignedList signed_list = sign_test_list(list, 1);
+  ASSERT_TRUE(fleet.check_list(signed_list));
+  expect_known_issue("A gateway needs a revoked authority in its settings",
+                     fleet.check_successor(signed_list, {}).has_value(), "the list is refused");
 }
 
 TEST_F(MembershipTest, OlderListDoesNotEndRevocationOfUnsignedOrDamagedFile) {

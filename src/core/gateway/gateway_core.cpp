@@ -302,6 +302,15 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     return totals;
   }
 
+  [[nodiscard]] wire::GatewayListId get_robot_list_id(PeerId robot) const override {
+    const endpoint::Session* session =
+        get_sessions().find_session(robots_[robot].destination.connection_id);
+    return session == nullptr
+               ? wire::GatewayListId{}
+               : session->get_connection().get_gateway_list_exchange().get_robot_list_id().value_or(
+                     wire::GatewayListId{});
+  }
+
   [[nodiscard]] DatagramCounters get_reported_counters(PeerId robot) const override {
     const endpoint::Session* session =
         get_sessions().find_session(robots_[robot].destination.connection_id);

@@ -99,8 +99,8 @@ Result<void> FleetIdentity::check_successor(const SignedList& list,
   return check_list(list).and_then([&]() -> Result<void> {
     const std::size_t rank = get_rank({list.id.revoked_authority});
     const std::size_t previous_rank = get_rank({previous_id.revoked_authority});
-    // The line can only mean an authority before the signer, so without one it is no typing error.
-    if (list.content.revoked_authority && rank == 0 && get_rank(list.signer) > 1) {
+    // The line cannot mean the signer, so without another authority it is no typing error.
+    if (list.content.revoked_authority && rank == 0 && authorities.size() > 1) {
       return make_error(
           ErrorCode::invalid_key,
           "the revoked-authority {} is not a configured authority (--authority), so "

@@ -77,6 +77,10 @@ PeerFile read_peer_file(const std::filesystem::path& path) {
   return {path, path.empty() ? "" : read_text_file(path, kMaxPeerFileSize)};
 }
 
+std::string_view get_unterminated_text(std::string_view text) {
+  return text.substr(text.rfind('\n') + 1);
+}
+
 PeerFileKind get_file_kind(const Peer& peer) {
   return peer.role == PeerRole::robot ? PeerFileKind::robots : PeerFileKind::operators;
 }

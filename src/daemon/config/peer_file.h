@@ -31,6 +31,8 @@ struct PeerFile {
 /// An empty `path` has an empty text.
 [[nodiscard]] PeerFile read_peer_file(const std::filesystem::path& path);
 [[nodiscard]] PeerFileKind get_file_kind(const Peer& peer);
+/// Returns what follows the last line break of `text`.
+[[nodiscard]] std::string_view get_unterminated_text(std::string_view text);
 /// Returns the text of a file of `kind` with its part of `peers`.
 [[nodiscard]] std::string format_peers(const std::vector<Peer>& peers, PeerFileKind kind);
 

@@ -6,7 +6,27 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 
+#include "base/text_lines.h"
+
 namespace mpdgram::daemon {
+namespace {
+
+/// Removes a last line that a writer may not have finished. An entry with a whole key stays, unless
+/// it may lack the role of a new operator; update_peers protects the roles of the others.
+std::string remove_incomplete_line(const std::string& text, PeerFileKind kind,
+                                   const std::vector<Peer>& peers) {
+  const std::string_view last_text = get_unterminated_text(text);
+  for (const TextLine& line : split_content_lines(last_text)) {
+    if (const auto peer = parse_peer_line(line.text, kind);
+        peer && (peer->role != PeerRole::operator_station ||
+                 std::ranges::count(peers, peer->public_key, &Peer::public_key) > 0)) {
+      return text;
+    }
+  }
+  return text.substr(0, text.size() - last_text.size());
+}
+
+}  // namespace
 
 PeerFileWatcher::PeerFileWatcher(std::filesystem::path path, PeerFileKind kind,
                                  const std::vector<Peer>& peers)
@@ -30,7 +50,7 @@ const PeerFile& PeerFileWatcher::poll_file(const std::vector<Peer>& peers, bool 
   }
   observed_text_ = text;
   if (file.text) {
-    const std::string complete_lines = text.substr(0, text.rfind('\n') + 1);
+    const std::string complete_lines = remove_incomplete_line(text, kind_, peers);
     const auto previous_keys =
         std::exchange(missing_keys_, list_missing_keys(peers, complete_lines));
     if (!candidate_text_ || !std::ranges::includes(missing_keys_, previous_keys)) {

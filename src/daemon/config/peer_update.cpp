@@ -28,6 +28,7 @@ struct PeerLine {
   PeerFileKind kind = PeerFileKind::robots;
   TextLine content;  ///< Empty for a previous peer of a file that does not apply.
   Result<Peer> peer;
+  bool may_lack_role = false;
 
   [[nodiscard]] std::string format_location() const {
     return content.number == 0 ? file->path.string()
@@ -61,6 +62,11 @@ class PeerUpdater {
       lines.reserve(text_lines.size());
       for (const TextLine& line : text_lines) {
         lines.push_back({&file, kind, line, parse_peer_line(line.text, kind)});
+      }
+      if (!lines.empty() && may_lack_role(lines.back())) {
+        lines.back().may_lack_role = true;
+        lines.back().peer = make_error(
+            "the last line may end before its role; if it is complete, add a line break");
       }
     }
     if (!file.text) {
@@ -105,6 +111,17 @@ class PeerUpdater {
     return previous != previous_by_key_.end() && *previous->second == peer;
   }
 
+  /// Returns true if `last`, the last line of its file, may be the start of an observer's entry. An
+  /// entry without a role and without a line break is otherwise valid.
+  [[nodiscard]] bool may_lack_role(const PeerLine& last) const {
+    const std::string_view text = get_unterminated_text(*last.file->text);
+    const auto is_observer = [](const Peer* peer) { return peer->role == PeerRole::observer; };
+    return last.peer && last.peer->role == PeerRole::operator_station &&
+           !split_content_lines(text).empty() && text.find('#') == std::string_view::npos &&
+           (text.ends_with(' ') || text.ends_with('\t') ||
+            std::ranges::any_of(find_previous_peers(last), is_observer));
+  }
+
   [[nodiscard]] std::size_t count_previous_peers(PeerFileKind kind) const {
     return static_cast<std::size_t>(std::ranges::count(previous_peers_, kind, get_file_kind));
   }
@@ -143,10 +160,10 @@ class PeerUpdater {
       std::ranges::copy(find_previous_peers(line), std::inserter(listed_peers, listed_peers.end()));
     }
     const std::size_t removal_count = previous_count - listed_peers.size();
-    const std::string& text = *last.file->text;
-    const std::string_view unterminated_text = std::string_view{text}.substr(text.rfind('\n') + 1);
-    const bool ends_within_entry = !split_content_lines(unterminated_text).empty() &&
-                                   is_incomplete_peer_line(last.content.text, last.kind);
+    const bool ends_within_entry =
+        last.may_lack_role ||
+        (!split_content_lines(get_unterminated_text(*last.file->text)).empty() &&
+         is_incomplete_peer_line(last.content.text, last.kind));
     const std::size_t removal_limit =
         std::clamp<std::size_t>(previous_count / 4, 1, kMaxDoubtfulRemovalCount);
     const auto resembles_entry = [this](const PeerLine& line) {

@@ -141,6 +141,7 @@ bool GatewayService::sample_peers(TimePoint now) {
                                std::string{relay_.get_lease_holder(peer)}});
     snapshot_.peers.back().takeover = relay_.get_diagnosis(now, peer);
     snapshot_.peers.back().reported = gateway_->get_reported_counters(peer);
+    snapshot_.peers.back().has_newer_list = gateway_->has_newer_list(peer);
     add_counters(snapshot_.channel_totals, snapshot_.peers.back().channels);
     ++entry;
   }

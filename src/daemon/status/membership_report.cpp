@@ -9,12 +9,12 @@ MembershipReport build_membership_report(const StatusReport& report) {
     if (report.identity.role != DaemonRole::gateway || !snapshot.state.is_connected) {
       continue;
     }
-    const std::uint64_t version = snapshot.connection.gateway_list_version;
-    if (snapshot.connection.has_conflicting_gateway_list ||
-        version < report.totals.gateway_list_version) {
+    if (snapshot.connection.has_conflicting_gateway_list) {
       membership.peers_with_older_list.push_back(snapshot.name);
-    } else if (version != report.totals.gateway_list_version) {
-      membership.peers_with_newer_list.push_back(snapshot.name);
+    } else if (snapshot.connection.gateway_list_version != report.totals.gateway_list_version) {
+      (snapshot.has_newer_list ? membership.peers_with_newer_list
+                               : membership.peers_with_older_list)
+          .push_back(snapshot.name);
     }
     membership.conflict_count += snapshot.connection.has_conflicting_gateway_list ? 1 : 0;
     if (snapshot.connection.uses_previous_key) {

@@ -67,7 +67,8 @@ struct PeerSnapshot {
   /// The names of the paths that the connection had earlier, such as that of an unplugged modem.
   std::vector<std::string> removed_paths;
   takeover::TakeoverDiagnosis takeover;
-  DatagramCounters reported;  ///< On a gateway: see InternalGateway::get_reported_counters.
+  DatagramCounters reported;    ///< On a gateway: see InternalGateway::get_reported_counters.
+  bool has_newer_list = false;  ///< On a gateway: see InternalGateway::has_newer_list.
 };
 
 /// A robot that an operator drives or observes.

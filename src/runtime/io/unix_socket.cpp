@@ -137,14 +137,15 @@ Result<UnixListener> listen_at_path(const std::filesystem::path& path) {
   return locate_socket(path, operation)
       .and_then([&](const SocketLocation& location) -> Result<UnixListener> {
         // In another user's directory, EACCES means a wrong path rather than a read-only one.
-        const auto is_read_only = [&] {
-          return errno == EROFS || (errno == EACCES && location.directory_owner == geteuid());
+        const auto is_unwritable = [&] {
+          return errno == EROFS || errno == ENOSPC || errno == EDQUOT ||
+                 (errno == EACCES && location.directory_owner == geteuid());
         };
         FileDescriptor socket = create_unix_socket();
         const bool is_bound =
             socket.is_open() &&
             (bind_to_file(socket, location.file_address) ||
-             (is_read_only() && bind_to_address(socket, location.abstract_address)));
+             (is_unwritable() && bind_to_address(socket, location.abstract_address)));
         if (!is_bound || listen(socket.get(), SOMAXCONN) != 0) {
           return make_system_error(operation);
         }

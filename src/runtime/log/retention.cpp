@@ -7,6 +7,7 @@
 
 #include "runtime/log/diagnostics.h"
 #include "runtime/log/segment_directory.h"
+#include "runtime/log/segment_reader.h"
 
 namespace mpdgram::log {
 namespace {
@@ -20,6 +21,16 @@ Retention::SystemTime read_write_time(const std::filesystem::path& path) {
   std::error_code error;
   const auto time = std::filesystem::last_write_time(path, error);
   return error ? Retention::SystemTime::max() : std::chrono::file_clock::to_sys(time);
+}
+
+/// A copy can have the time of the copying. Returns that of its last commit instead, if it is
+/// valid.
+Retention::SystemTime correct_copy_time(const std::filesystem::path& path,
+                                        Retention::SystemTime write_time) {
+  const auto file = inspect_segment(path);
+  return file && !file->is_original && file->end_time >= kMinValidTime
+             ? std::min<Retention::SystemTime>(write_time, *file->end_time)
+             : write_time;
 }
 
 void set_write_times(std::span<const std::filesystem::path> paths, Retention::SystemTime time) {
@@ -66,6 +77,7 @@ std::size_t Retention::delete_from_series(std::span<const std::filesystem::path>
                                           TimePoint now, SystemTime wall_time) const {
   std::size_t deleted_count = 0;
   SystemTime min_time = kMinValidTime;  // A segment is not older than its predecessors.
+  std::filesystem::path min_time_path;
   std::vector<std::filesystem::path> misdated_paths;
   for (const auto& path : paths) {
     std::error_code error;
@@ -73,12 +85,16 @@ std::size_t Retention::delete_from_series(std::span<const std::filesystem::path>
     if (write_time > wall_time) {
       continue;
     }
+    if (write_time < min_time && !min_time_path.empty()) {
+      min_time = correct_copy_time(std::exchange(min_time_path, {}), min_time);
+    }
     const bool is_expired = exceeds_period(wall_time - write_time);
     if (write_time < min_time || (is_expired && write_times_->by_path.contains(path))) {
       misdated_paths.push_back(path);
       continue;
     }
     min_time = write_time;
+    min_time_path = path;
     set_write_times(std::exchange(misdated_paths, {}), write_time);
     const auto estimate =
         write_times_->estimates_by_path.try_emplace(path, now - (wall_time - write_time)).first;

@@ -97,9 +97,9 @@ Result<void> read_header_and_tail(SegmentFile& file, const Result<std::uint64_t>
             tail.content_size = find_copied_padding(content, tail_offset);
             std::ranges::fill(content.subspan(tail.content_size), std::byte{0});
           }
-          // A finished segment has no padding, so zeros in place of its last frame are damage.
-          file.size = tail_offset +
-                      (tail.end == SegmentEnd::finished ? tail.trailer_offset : tail.content_size);
+          file.size = tail_offset + tail.content_size;
+          file.trailing_zero_count =
+              tail.end == SegmentEnd::finished ? tail.trailer_offset - tail.content_size : 0;
           file.end = tail.end;
           file.end_time = read_last_commit_time(bytes, file.header->version);
         }
@@ -197,10 +197,11 @@ Result<SegmentDamage> read_segment(const SegmentFile& file, const CommitVisitor&
       })
       .map([&](SegmentDamage damage) {
         // Its writer has synced every frame, so no crash explains a torn one.
-        if (file.end == SegmentEnd::finished && damage.end_offset < file.size) {
-          add_corrupt_range(damage, {damage.end_offset, file.size - damage.end_offset});
+        if (const std::size_t end_offset = file.size + file.trailing_zero_count;
+            file.end == SegmentEnd::finished && damage.end_offset < end_offset) {
+          add_corrupt_range(damage, {damage.end_offset, end_offset - damage.end_offset});
           damage.torn_size = 0;
-          damage.end_offset = file.size;
+          damage.end_offset = end_offset;
         }
         return !file.header && has_segment_id(file.path)
                    ? SegmentDamage{.corrupt_ranges = {{0, file.size}}}

@@ -44,8 +44,10 @@ struct SegmentFile {
     return std::filesystem::path{path}.parent_path();
   }
 
-  std::string path;                     ///< A std::filesystem::path takes several times the memory.
-  std::size_t size = 0;                 ///< Without the padding and the trailer.
+  std::string path;      ///< A std::filesystem::path takes several times the memory.
+  std::size_t size = 0;  ///< Without the padding and the trailer.
+  /// The zeros between `size` and the trailer of a finished segment, which has no padding.
+  std::size_t trailing_zero_count = 0;
   std::optional<SegmentHeader> header;  ///< Nothing if it is torn or corrupt.
   /// Null in a log of a version before 4, or if the first frame is damaged.
   std::shared_ptr<const WriterRecord> writer;

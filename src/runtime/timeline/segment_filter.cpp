@@ -116,7 +116,10 @@ void shorten_unrelated_segments(std::vector<reconcile::InputSegment>& segments,
   });
   run_in_parallel(segments.size(), [&](std::size_t index) {
     if (log::SegmentFile& file = segments[index].file; file.header) {
-      file.size = find_related_size(file, keys);
+      if (const std::size_t size = find_related_size(file, keys); size < file.size) {
+        file.size = size;
+        file.trailing_zero_count = 0;
+      }
     }
   });
 }

@@ -1,0 +1,27 @@
+# H11: a half-written operators file made an observer a driver
+
+## Found by
+
+A model that tested the administration. Another found the second symptom.
+
+## Symptom
+
+A rewrite that stopped after `bob KEY ` applied without an error, and bob commanded a robot. Conversely, a valid file without a final line break that kept
+changing revoked its last key for 11 s.
+
+## Cause
+
+Both rules for an unterminated last line were absolute: the update trusted any that parsed, and the watcher of a changing file cut off any.
+
+## Fix
+
+An unterminated entry without a role is invalid if it ends in a space, or if its name or key is an observer's. The watcher keeps a last line with a whole key, unless it is a new
+operator's without a role. A new key that is cut exactly at its end has the bytes of a valid file without a final line break, so no reader can refuse only that one.
+
+## Test
+
+`InvalidPeerFileTest.FileThatEndsBeforeRoleMakesNoObserverDriver` and `PeerReloaderTest.ChangingFileWithoutFinalLineBreakKeepsItsLastKey`.
+
+## Cost
+
+An operators file that ends in a driver's key and a space, without a line break, prevents a start.
