@@ -18,7 +18,7 @@ target_include_directories(mpdgram_preload PRIVATE
 target_compile_options(mpdgram_preload PRIVATE
   -O2 -fno-profile-generate -fno-exceptions -fno-rtti -ftls-model=initial-exec -U_FORTIFY_SOURCE)
 target_link_options(mpdgram_preload PRIVATE
-  -static-libgcc LINKER:-z,defs,-z,now,--as-needed,--wrap=clock_gettime)
+  -static-libgcc LINKER:-z,defs,-z,now,-Bsymbolic-functions,--as-needed,--wrap=clock_gettime)
 target_link_libraries(mpdgram_preload PRIVATE Boost::headers Threads::Threads ${CMAKE_DL_LIBS})
 set_target_properties(mpdgram_preload PROPERTIES
   CXX_VISIBILITY_PRESET hidden

@@ -95,6 +95,11 @@ MPDGRAM_INTERPOSE(int, socket, (int family, int type, int protocol)) {
   return descriptor;
 }
 
+MPDGRAM_INTERPOSE(int, bind, (int descriptor, const sockaddr* name, socklen_t name_size)) {
+  prepare_binding(descriptor, name, name_size);
+  return next_bind(descriptor, name, name_size);
+}
+
 MPDGRAM_INTERPOSE(int, dup, (int descriptor)) {
   return add_duplicate(descriptor, next_dup(descriptor));
 }

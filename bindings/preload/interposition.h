@@ -12,6 +12,9 @@
 
 namespace mpdgram::preload {
 
+/// Like dlsym with RTLD_NEXT.
+[[nodiscard]] void* find_next_symbol(const char* name);
+
 /// The definition of a function that this library hides: libc's, or another preloaded library's.
 template <typename Function>
 class NextFunction {
@@ -21,7 +24,7 @@ class NextFunction {
   Function* resolve_symbol() {
     Function* function = function_.load(std::memory_order_relaxed);
     if (function == nullptr) [[unlikely]] {
-      function = reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name_));
+      function = reinterpret_cast<Function*>(find_next_symbol(name_));
       function_.store(function, std::memory_order_relaxed);
     }
     return function;
@@ -41,9 +44,28 @@ class NextFunction {
   std::atomic<Function*> function_ = nullptr;
 };
 
+/// An element of the list of the functions that this library replaces.
+struct ExportedFunction {
+  /// Adds the function to the list.
+  ExportedFunction(std::string_view symbol_name, void* address);
+
+  std::string_view name;
+  void* function;
+  const ExportedFunction* next;
+};
+
+/// Returns null if the library replaces no function `name`.
+[[nodiscard]] const ExportedFunction* find_exported_function(std::string_view name);
+
 /// Starts the definition of wrap_`name`, which is exported as `symbol`.
+#define MPDGRAM_DEFINE_SYMBOL(Result, name, symbol, parameters)                            \
+  extern "C" [[gnu::visibility("default")]] Result wrap_##name parameters __asm__(symbol); \
+  Result wrap_##name parameters
+
+/// Like MPDGRAM_DEFINE_SYMBOL, and lists the function as an ExportedFunction.
 #define MPDGRAM_EXPORT(Result, name, symbol, parameters)                                   \
   extern "C" [[gnu::visibility("default")]] Result wrap_##name parameters __asm__(symbol); \
+  const ExportedFunction exported_##name{symbol, reinterpret_cast<void*>(wrap_##name)};    \
   Result wrap_##name parameters
 
 /// Starts the definition of a replacement for libc's function `name`, which it can call as
@@ -90,5 +112,7 @@ inline void check_buffer_size(std::size_t size, std::size_t capacity) {
 
 /// Writes a line of at most 8 `parts` to standard error.
 void print_warning(std::initializer_list<std::string_view> parts);
+/// Warns that the program may receive through `cause` without this library.
+void warn_of_bypass(std::string_view cause);
 
 }  // namespace mpdgram::preload

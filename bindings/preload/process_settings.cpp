@@ -87,7 +87,7 @@ MPDGRAM_INTERPOSE(int, setns, (int descriptor, int type)) {
 }
 
 /// Without this, a program that was built with AddressSanitizer rejects any preloaded library.
-MPDGRAM_EXPORT(const char*, asan_options, "__asan_default_options", ()) {
+MPDGRAM_DEFINE_SYMBOL(const char*, asan_options, "__asan_default_options", ()) {
   return "verify_asan_link_order=0";
 }
 

@@ -1,6 +1,5 @@
 #include "bindings/preload/receipt_batch.h"
 
-#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include <cstring>
@@ -11,42 +10,21 @@
 namespace mpdgram::preload {
 namespace {
 
-/// Above the descriptors that programs assign themselves. From 64 on, the kernel would have to
-/// enlarge the descriptor table, which stalls a process with threads for milliseconds.
-constexpr int kMinReceiptDescriptor = 48;
-
-/// The program may close the descriptor and reuse its number, which `inode` reveals.
-struct alignas(8) ReceiptSocket {
-  int descriptor = 0;
-  std::uint32_t inode = 0;
-};
-
-constinit std::atomic<ReceiptSocket> ipv4_receipt_socket;
-constinit std::atomic<ReceiptSocket> ipv6_receipt_socket;
-
-int open_receipt_socket(int family) {
-  const long descriptor = call_kernel(SYS_socket, family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  const long moved_descriptor =
-      call_kernel(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, kMinReceiptDescriptor);
-  if (moved_descriptor < 0) {
-    return static_cast<int>(descriptor);
-  }
-  call_kernel(SYS_close, descriptor);
-  return static_cast<int>(moved_descriptor);
-}
+constinit std::atomic<PrivateSocket> ipv4_receipt_socket;
+constinit std::atomic<PrivateSocket> ipv6_receipt_socket;
 
 /// Returns -1 if no socket can be opened.
 int get_receipt_descriptor(int family) {
   auto& shared_socket = family == AF_INET ? ipv4_receipt_socket : ipv6_receipt_socket;
-  ReceiptSocket socket = shared_socket.load();
-  if (socket.inode != 0 && read_socket_inode(socket.descriptor) == socket.inode) [[likely]] {
+  PrivateSocket socket = shared_socket.load();
+  if (socket.is_open()) [[likely]] {
     return socket.descriptor;
   }
-  const int descriptor = open_receipt_socket(family);
-  if (shared_socket.compare_exchange_strong(socket, {descriptor, read_socket_inode(descriptor)})) {
-    return descriptor;
+  const PrivateSocket new_socket = open_private_socket(family, kMinPrivateDescriptor);
+  if (shared_socket.compare_exchange_strong(socket, new_socket)) {
+    return new_socket.descriptor;
   }
-  call_kernel(SYS_close, descriptor);
+  call_kernel(SYS_close, new_socket.descriptor);
   return socket.descriptor;
 }
 

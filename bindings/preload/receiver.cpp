@@ -18,7 +18,15 @@ namespace mpdgram::preload {
 namespace {
 
 bool is_filtered(const UdpSocket& socket, int flags) {
-  return (flags & MSG_ERRQUEUE) == 0 && ((flags & MSG_PEEK) == 0 || !has_peek_offset(socket));
+  if ((flags & MSG_ERRQUEUE) != 0) {
+    return false;
+  }
+  const bool is_bypass = (flags & MSG_PEEK) != 0 && has_peek_offset(socket);
+  static constinit std::atomic<bool> has_warned = false;
+  if (is_bypass && !has_warned.exchange(true)) {
+    warn_of_bypass("a peek with SO_PEEK_OFF");
+  }
+  return !is_bypass;
 }
 
 bool is_valid_message(const msghdr& message) {

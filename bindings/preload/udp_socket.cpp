@@ -9,7 +9,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
+#include <utility>
 
+#include "bindings/preload/announcement.h"
 #include "bindings/preload/datagram.h"
 #include "bindings/preload/interposition.h"
 #include "bindings/preload/process_settings.h"
@@ -34,6 +37,8 @@ constexpr timespec kLockRetryInterval = io::to_timespec(std::chrono::microsecond
 
 /// By descriptor. Higher descriptors are classified at each use.
 constinit std::array<std::atomic<std::uint32_t>, kMaxDescriptorCount> descriptor_cache{};
+/// Exceeds every descriptor whose entry has been an inode number.
+constinit std::atomic<std::size_t> udp_descriptor_end = 0;
 constinit std::atomic<SocketState*> socket_states = nullptr;
 /// Used if the shared mapping fails.
 constinit std::array<SocketState, kSocketStateCount> private_socket_states{};
@@ -61,25 +66,41 @@ int read_socket_option(int descriptor, int name) {
   return value;
 }
 
+bool is_udp_socket(int descriptor) {
+  return read_socket_option(descriptor, SO_PROTOCOL) == IPPROTO_UDP &&
+         read_socket_option(descriptor, SO_TYPE) == SOCK_DGRAM;
+}
+
+bool has_port(const SocketName& name) {
+  return name.generic.sa_family == AF_INET || name.generic.sa_family == AF_INET6;
+}
+
+bool is_selected_port(const SocketName& name) {
+  const ProcessSettings& settings = get_settings();
+  return !settings.has_port_list() ||
+         std::ranges::count(settings.ports, ntohs(name.ipv4.sin_port)) > 0;
+}
+
 /// Returns the cache entry for `descriptor`, whose socket has `inode` unless that is 0.
 std::uint32_t classify_descriptor(int descriptor, std::uint32_t inode) {
   SocketName name{};
   socklen_t name_size = sizeof(name);
-  if (inode == 0 || read_socket_option(descriptor, SO_PROTOCOL) != IPPROTO_UDP ||
-      read_socket_option(descriptor, SO_TYPE) != SOCK_DGRAM ||
-      getsockname(descriptor, &name.generic, &name_size) != 0 ||
-      (name.generic.sa_family != AF_INET && name.generic.sa_family != AF_INET6)) {
+  if (inode == 0 || !is_udp_socket(descriptor) ||
+      getsockname(descriptor, &name.generic, &name_size) != 0 || !has_port(name)) {
     return kOtherFile;
   }
-  if (const ProcessSettings& settings = get_settings(); settings.has_port_list()) {
-    if (name.ipv4.sin_port == 0) {
-      return kUnclassified;
-    }
-    if (std::ranges::count(settings.ports, ntohs(name.ipv4.sin_port)) == 0) {
-      return kOtherFile;
-    }
+  if (get_settings().has_port_list() && name.ipv4.sin_port == 0) {
+    return kUnclassified;
+  }
+  if (!is_selected_port(name)) {
+    return kOtherFile;
   }
   enable_arrival_times(descriptor);
+  const std::size_t end = std::min<std::size_t>(descriptor + 1, descriptor_cache.size());
+  for (std::size_t known_end = udp_descriptor_end;
+       known_end < end && !udp_descriptor_end.compare_exchange_weak(known_end, end);) {
+  }
+  announce_socket({descriptor, inode}, get_settings().has_port_list());
   return inode;
 }
 
@@ -118,6 +139,36 @@ void invalidate_descriptor(long descriptor) {
   }
 }
 
+std::optional<int> find_classified_descriptor(std::uint32_t inode) {
+  for (int descriptor = 0; std::cmp_less(descriptor, udp_descriptor_end.load()); ++descriptor) {
+    if (descriptor_cache[descriptor] == inode && read_socket_inode(descriptor) == inode) {
+      return descriptor;
+    }
+  }
+  return std::nullopt;
+}
+
+void prepare_binding(int descriptor, const sockaddr* name, socklen_t name_size) {
+  const ErrnoGuard errno_guard;
+  if (name == nullptr || name_size < sizeof(sockaddr_in) || !is_udp_socket(descriptor)) {
+    return;
+  }
+  SocketName copy{};
+  std::memcpy(&copy, name, sizeof(sockaddr_in));
+  if (has_port(copy) && copy.ipv4.sin_port != 0 && is_selected_port(copy)) {
+    announce_socket({descriptor, read_socket_inode(descriptor)}, true);
+  }
+}
+
+PrivateSocket open_private_socket(int family, int min_descriptor) {
+  auto descriptor = static_cast<int>(call_kernel(SYS_socket, family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (const long moved = call_kernel(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, min_descriptor);
+      moved >= 0) {
+    call_kernel(SYS_close, std::exchange(descriptor, static_cast<int>(moved)));
+  }
+  return {descriptor, read_socket_inode(descriptor)};
+}
+
 UdpSocket::UdpSocket(int descriptor, std::uint32_t inode)
     : descriptor_(descriptor),
       inode_(inode),
@@ -145,12 +196,12 @@ void UdpSocket::report_uninspected_event() const {
   }
 }
 
-QueueLock::QueueLock(const UdpSocket& socket) {
+QueueLock::QueueLock(std::atomic<bool>& is_locked) {
   if (holds_queue_lock.load(std::memory_order_relaxed)) {
     return;
   }
   holds_queue_lock.store(true, std::memory_order_relaxed);
-  is_locked_ = &socket.get_state().is_locked;
+  is_locked_ = &is_locked;
   for (int attempt_count = 0;
        attempt_count < kMaxSpinCount + kMaxSleepCount &&
        (is_locked_->load(std::memory_order_relaxed) || is_locked_->exchange(true));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/socket.h>
+
 #include <atomic>
 #include <cstdint>
 #include <optional>
@@ -55,11 +57,34 @@ void invalidate_descriptor(long descriptor);
 /// Returns 0 if `descriptor` is no socket.
 [[nodiscard]] std::uint32_t read_socket_inode(int descriptor);
 
+/// Returns a descriptor that find_udp_socket has returned with `inode`, and that still has it.
+[[nodiscard]] std::optional<int> find_classified_descriptor(std::uint32_t inode);
+/// Must precede a bind to `name`, since a daemon may send as soon as the port is open.
+void prepare_binding(int descriptor, const sockaddr* name, socklen_t name_size);
+
+/// Above the descriptors that programs assign themselves. From 64 on, the kernel would have to
+/// enlarge the descriptor table, which stalls a process with threads for milliseconds.
+inline constexpr int kMinPrivateDescriptor = 48;
+
+/// A datagram socket of the library. The program may close the descriptor and reuse its number.
+struct alignas(8) PrivateSocket {
+  [[nodiscard]] bool is_open() const {
+    return inode != 0 && read_socket_inode(descriptor) == inode;
+  }
+
+  int descriptor = 0;
+  std::uint32_t inode = 0;
+};
+
+/// The descriptor is -1 after a failure, and otherwise at least `min_descriptor` if possible.
+[[nodiscard]] PrivateSocket open_private_socket(int family, int min_descriptor);
+
 /// Keeps other threads and forked processes from changing the queue or the Report during a call.
 /// It is held only around calls that do not block.
 class QueueLock {
  public:
-  explicit QueueLock(const UdpSocket& socket);
+  explicit QueueLock(const UdpSocket& socket) : QueueLock(socket.get_state().is_locked) {}
+  explicit QueueLock(std::atomic<bool>& is_locked);
   QueueLock(const QueueLock&) = delete;
   QueueLock& operator=(const QueueLock&) = delete;
   ~QueueLock();

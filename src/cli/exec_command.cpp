@@ -42,8 +42,8 @@ Result<std::string> find_wrappable_program(const char* name) {
   std::string program_path = path.data();
   if (const auto obstacle = program::find_obstacle(path, program::CheckDepth::symbols)) {
     return tl::unexpected{Error{fmt::format(
-        "cannot wrap {}: {}{} {}. Use a channel without receipts, or have the program handle the "
-        "header itself",
+        "cannot wrap {}: {}{} {}. Have the program handle the header itself, with receipts = true, "
+        "or accept late reads, with receipts = false",
         quote_text(name), program_path == path.data() ? "" : "its interpreter ", path.data(),
         *obstacle)}};
   }
@@ -97,7 +97,8 @@ void add_exec_command(CLI::App& app, std::span<char*> program_arguments, int& ex
       ->check(CLI::Range(1, 65535));
   command.prefix_command();
   command.footer(
-      R"text(The program and its arguments follow "--". Its channels need receipts = true.
+      R"text(The program and its arguments follow "--". The channels of a daemon in another network namespace
+need receipts = true.
 
 Examples:
   mpdgram exec -- python3 drive.py

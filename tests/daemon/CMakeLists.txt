@@ -4,6 +4,7 @@ mpdgram_add_test(daemon
           worker_placement_test.cpp worker_pool_test.cpp
   DEPENDS mpdgram_daemon_services)
 mpdgram_add_test(channels
-  SOURCES consumer_monitor_test.cpp consumer_queue_test.cpp ingress_test.cpp receipt_test.cpp
-          socket_inspector_test.cpp system_host_test.cpp udp_channel_test.cpp virtual_host.cpp
+  SOURCES consumer_monitor_test.cpp consumer_queue_test.cpp ingress_test.cpp receipt_mode_test.cpp
+          receipt_test.cpp socket_inspector_test.cpp system_host_test.cpp udp_channel_test.cpp
+          virtual_host.cpp
   DEPENDS mpdgram_daemon_channels)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "daemon/channels/udp_egress.h"
 #include "daemon/channels/udp_port.h"
 #include "daemon/ports/port_token.h"
 #include "daemon/virtual_host.h"
@@ -86,7 +87,7 @@ class ChannelFixture : public FileTest, public MockTransport {
       write_datagram("first");
       const VirtualDatagram datagram = get_application().read_datagram().value();
       address = datagram.source;
-      if (config.has_receipts) {
+      if (requires_receipts(config)) {
         send_receipt(datagram);
       }
       run_for(20ms);

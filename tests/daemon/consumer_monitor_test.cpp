@@ -222,7 +222,7 @@ class ClosedPortTest : public ChannelFixture,
 TEST_P(ClosedPortTest, DatagramsAreGapsUntilApplicationReturns) {
   const auto [has_listen, has_receipts] = GetParam();
   config.listen = has_listen ? std::optional{make_address("127.0.0.1", 5000)} : std::nullopt;
-  config.has_receipts = has_receipts;
+  config.receipt_mode = has_receipts ? ReceiptMode::always : ReceiptMode::automatic;
   open_channel();
   network.applications.clear();
   for (int index = 0; index < 4; ++index) {
@@ -283,7 +283,7 @@ class FloodTest : public ChannelFixture {
         const bool is_used = is_timely || !load.discards_expired;
         counts.at(datagram.text.back() - '0') += is_timely ? 1 : 0;
         count += is_used ? 1 : 0;
-        if (config.has_receipts) {
+        if (requires_receipts(config)) {
           send_receipt(datagram,
                        is_used ? receipts::ReceiptType::read : receipts::ReceiptType::expired);
         }
@@ -319,7 +319,7 @@ class ReceiptWindowTest : public FloodTest,
                           public testing::WithParamInterface<std::tuple<bool, std::size_t>> {
  protected:
   void SetUp() override {
-    config.has_receipts = true;
+    config.receipt_mode = ReceiptMode::always;
     config.forward = std::get<bool>(GetParam()) ? kRemoteAddress : kApplicationAddress;
     network.applications[*config.forward].buffer_size = std::get<std::size_t>(GetParam());
   }

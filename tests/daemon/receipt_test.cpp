@@ -12,7 +12,7 @@ using receipts::ReceiptType;
 
 class ReceiptTest : public ChannelFixture {
  protected:
-  ReceiptTest() { config.has_receipts = true; }
+  ReceiptTest() { config.receipt_mode = ReceiptMode::always; }
 
   VirtualDatagram write_and_read(std::string_view text, std::size_t robot_index = 0) {
     write_datagram(text, robot_index);

@@ -125,7 +125,7 @@ TEST_F(SystemHostTest, ClosedPortCausesGaps) {
 }
 
 TEST_F(SystemHostTest, ReceiptOverEitherFamilyConfirmsBehindFloodOfItsPort) {
-  config.has_receipts = true;
+  config.receipt_mode = ReceiptMode::always;
   for (const char* ip_address : {"127.0.0.1", "::1"}) {
     application = open_application(ip_address);
     ++config.send_options.channel;
@@ -146,7 +146,7 @@ TEST_F(SystemHostTest, ReceiptOverEitherFamilyConfirmsBehindFloodOfItsPort) {
 }
 
 TEST_F(SystemHostTest, LateReceiptDuringPauseBeforeReceiveCallConfirmsNothing) {
-  config.has_receipts = true;
+  config.receipt_mode = ReceiptMode::always;
   open_channel();
   TimePoint deadline;
   for (Duration lifetime = 50ms; dispositions.empty() || dispositions.back(); lifetime *= 2) {

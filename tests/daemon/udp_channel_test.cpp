@@ -89,7 +89,7 @@ TEST_F(UdpChannelTest, PartlySentBatchIsUnknownAndNotSentAgain) {
 }
 
 TEST_F(UdpChannelTest, OversizedMessageDoesNotAffectOtherOutcomes) {
-  config.has_receipts = true;
+  config.receipt_mode = ReceiptMode::always;
   config.forward = kRemoteAddress;
   network.applications[kRemoteAddress];
   open_channel();

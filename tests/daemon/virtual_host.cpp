@@ -174,6 +174,11 @@ class VirtualHost final : public ChannelHost, public SocketInspector {
     return SocketAddress{.family = destination.family};
   }
   SocketInspector& get_inspector() override { return *this; }
+  bool is_announced(std::uint32_t inode) override {
+    return std::ranges::any_of(network_.applications, [&](const auto& entry) {
+      return entry.second.is_announced && entry.second.get_sample().inode == inode;
+    });
+  }
 
   std::optional<SocketSample> find_socket(const SocketAddress& source,
                                           const SocketAddress& destination,

@@ -26,11 +26,12 @@ class VirtualApplication {
   std::optional<VirtualDatagram> read_datagram();
   [[nodiscard]] std::size_t get_unread_count() const { return datagrams_.size(); }
   [[nodiscard]] SocketSample get_sample() const {
-    return {cookie_, queue_size_, buffer_size, drop_count};
+    return {cookie_, queue_size_, buffer_size, drop_count, static_cast<std::uint32_t>(cookie_)};
   }
 
   std::size_t buffer_size = 212'992;
   std::uint32_t drop_count = 0;
+  bool is_announced = false;  ///< By `mpdgram exec`.
 
  private:
   static inline std::uint64_t socket_count = 0;

@@ -2,12 +2,15 @@
 
 import contextlib
 import os
+import select
 import shutil
 import socket
 import struct
 import subprocess
 import sys
 import time
+import tomllib
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -201,6 +204,155 @@ def test_wrapped_program_gives_delivered_and_gaps_and_plain_socket_gives_forward
     assert summary["acknowledged"]["confirmed"] <= read_output(output_path).count(b";")
 
 
+def read_packaged_receipts() -> str:
+    """Returns the `receipts` field of the command channel in the packaged robot.toml."""
+    path = Path(__file__).parents[2] / "packaging/config/robot.toml"
+    channel, = (item for item in tomllib.loads(path.read_text())["channel"] if "forward" in item)
+    return f",receipts={str(channel['receipts']).lower()}" if "receipts" in channel else ""
+
+
+class ChannelLink:
+    """A robot whose client sends to a UDP channel of the gateway, which has `fields`."""
+
+    def __init__(self, fleet: Fleet, fields: str) -> None:
+        self.address = fleet.allocate_address()
+        self.port = self.address.split(":")[1]
+        link = fleet.start_link(
+            gateway_arguments=[f"--channel=id=2,forward={self.address}{fields}"])
+        self.gateway = link.gateway
+        self.clients = fleet.enter_context(contextlib.closing(ClientGroup()))
+        self._sender = self.clients.attach_client(link.robot)
+
+    def send_datagram(self, payload: bytes, lifetime_s: float = 2) -> None:
+        with contextlib.suppress(mpdgram.RefusedError):
+            self._sender.client.send(payload, channel=2, lifetime=lifetime_s)
+
+    def send_until(self, condition: Callable[[], object], description: str) -> None:
+        self.clients.wait_until(lambda: self.send_datagram(b"live;") or condition(), description)
+
+
+@pytest.mark.parametrize("fields", [read_packaged_receipts(), ""])
+def test_packaged_and_default_channels_protect_wrapped_program(
+        fleet: Fleet, mpdgram_binary: Path, tmp_path: Path, fields: str) -> None:
+    link, output_path = ChannelLink(fleet, fields), tmp_path / "output"
+    reader = fleet.start_process("reader", mpdgram_binary, "exec", "--", sys.executable, "-c",
+                                 PYTHON_READER, link.port, output_path)
+    link.send_until(lambda: read_output(output_path), "it reads")
+
+    def expire_datagram() -> int:
+        with reader.pause():
+            link.send_datagram(b"stale;", 0.3)
+            expiry_ns = read_host_time_ns() + 300_000_000
+            wait_until(lambda: read_host_time_ns() > expiry_ns, "the datagram expires")
+        assert b"stale" not in read_output(output_path)
+        return get_drop_count(link.gateway, "application_expired")
+
+    link.clients.wait_until(expire_datagram, "the gateway counts an expired datagram")
+    assert set(read_output(output_path).split(b";")[:-1]) == {b"live"}
+
+
+def test_packaged_channel_sends_nothing_to_plain_socket_and_says_why(fleet: Fleet) -> None:
+    link = ChannelLink(fleet, read_packaged_receipts())
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", int(link.port)))
+        link.send_until(lambda: "runs under mpdgram exec" in link.gateway.read_log()
+                        or select.select([receiver], [], [], 0)[0], "the gateway decides")
+        assert not select.select([receiver], [], [], 0)[0]
+
+
+def test_daemon_names_application_that_reads_without_receipts(fleet: Fleet,
+                                                              tmp_path: Path) -> None:
+    link = ChannelLink(fleet, ",receipts=true")
+    fleet.start_process("reader", sys.executable, "-c", PYTHON_READER, link.port, tmp_path / "out")
+    link.send_until(lambda: "reads without receipts" in link.gateway.read_log(), "it warns")
+
+
+def test_announcement_lasts_while_a_descriptor_of_the_socket_is_in_use(fleet: Fleet) -> None:
+    program = """
+import os, socket
+def open_socket():
+    receiver = socket.socket(type=socket.SOCK_DGRAM)
+    receiver.setblocking(False)
+    return use_socket(receiver)
+def use_socket(receiver):
+    try:
+        receiver.recv(1)
+    except BlockingIOError:
+        return receiver
+def is_announced(inode):
+    return socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).connect_ex(
+        f"\\0mpdgram-exec/{inode}/0") == 0
+first = open_socket()
+inode = os.fstat(first.fileno()).st_ino
+use_socket(first.dup()).close()
+open_socket().close()
+assert is_announced(inode)
+first.close()
+for _ in range(200):
+    open_socket().close()
+assert not is_announced(inode) and len(os.listdir("/proc/self/fd")) < 10
+"""
+    result = fleet.run_command("exec", "--", sys.executable, "-c", program)
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+def run_reader(mpdgram_binary: Path, channel: MockChannel, program: str,
+               *launcher: str) -> subprocess.CompletedProcess[str]:
+    """Runs the Python `program` on a socket, its standard input, with two queued datagrams."""
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", int(channel.port)))
+        receiver.setblocking(False)
+        channel.send_datagram(b"old", EXPIRED_NS)
+        channel.send_datagram(b"new")
+        return subprocess.run(
+            [mpdgram_binary, "exec", "--", *launcher, sys.executable, "-c",
+             "import ctypes, os, socket; libc = ctypes.CDLL('libc.so.6')\n" + program],
+            stdin=receiver.fileno(), capture_output=True, text=True, check=True)
+
+
+@pytest.mark.parametrize("call", ["recv(0, data, 99, 0)", "read(0, data, 99)",
+                                  "__recv_chk(0, data, 99, 99, 0)"])
+def test_function_from_handle_of_libc_is_wrapped(mpdgram_binary: Path, channel: MockChannel,
+                                                 call: str) -> None:
+    program = f"data = ctypes.create_string_buffer(99); libc.{call}; print(data.value)"
+    result = run_reader(mpdgram_binary, channel, program)
+    assert (result.stdout, result.stderr) == ("b'new'\n", "")
+
+
+def test_library_with_another_clock_changes_no_deadline_and_finds_functions_of_libc(
+        mpdgram_binary: Path, channel: MockChannel, tmp_path: Path) -> None:
+    path = compile_program(tmp_path / "library.so", """
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <time.h>
+        int clock_gettime(clockid_t clock, struct timespec* time) {
+          int (*next)(clockid_t, struct timespec*) = dlsym(RTLD_NEXT, "clock_gettime");
+          int result = next(clock, time);
+          time->tv_sec += 86400;
+          return result;
+        }
+        long read(int descriptor, void* data, size_t size) {
+          long (*next)(int, void*, size_t) = dlsym(dlopen("libc.so.6", RTLD_LAZY), "read");
+          return next(descriptor, data, size);
+        }""", "-shared", "-fPIC")
+    result = run_reader(mpdgram_binary, channel, "print(os.read(0, 99))",
+                        "env", f"LD_PRELOAD={path}")
+    assert (result.stdout, result.stderr) == ("b'new'\n", "")
+
+
+@pytest.mark.parametrize("program, cause", [
+    ("libc.fdopen(0, b'r')", "stdio"),
+    ("libc.splice(0, None, os.pipe()[1], None, 99, 0)", "splice"),
+    ("receiver = socket.socket(fileno=0); receiver.setsockopt(socket.SOL_SOCKET, 42, 0)\n"
+     "receiver.recv(99, socket.MSG_PEEK)", "SO_PEEK_OFF"),
+    ("del os.environ['LD_PRELOAD']; os.system('true')", "system or popen"),
+    ("del os.environ['LD_PRELOAD']; libc.popen(b'true', b'r')", "system or popen"),
+])
+def test_bypass_is_named(mpdgram_binary: Path, channel: MockChannel, program: str,
+                         cause: str) -> None:
+    assert cause in run_reader(mpdgram_binary, channel, program).stderr
+
+
 @pytest.mark.parametrize("start_child", [
     "subprocess.run(command, env={}, stdin=0)",
     "os.waitpid(os.posix_spawn(command[0], command, {'LD_PRELOAD': 'libm.so.6'}), 0)",
@@ -298,6 +450,15 @@ def test_unwrappable_program_or_interpreter_is_refused(fleet: Fleet, tmp_path: P
         assert result.returncode == 2 and "cannot wrap" in result.stderr
         assert kind in result.stderr.split(f"{path} ")[1]
         assert ("its interpreter" in result.stderr) == bool(first_line)
+
+
+def test_stripped_program_that_sets_up_io_uring_is_refused(fleet: Fleet, tmp_path: Path) -> None:
+    instructions = {"x86_64": "mov $425, %eax; syscall", "aarch64": "mov x8, 425; svc 0"}
+    source = f'int main() {{ __asm__("{instructions[os.uname().machine]}"); }}'
+    path = compile_program(tmp_path / "program", source, "-s")
+    result = fleet.run_command("exec", "--", path)
+    assert result.returncode == 2 and "io_uring" in result.stderr
+    assert "io_uring" in fleet.run_command("exec", "--", "env", path).stderr
 
 
 def test_truncated_program_causes_error_and_no_crash(fleet: Fleet, tmp_path: Path) -> None:

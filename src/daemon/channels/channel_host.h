@@ -59,6 +59,8 @@ class ChannelHost {
   [[nodiscard]] virtual std::optional<SocketAddress> find_route_source(
       const SocketAddress& destination) = 0;
   [[nodiscard]] virtual SocketInspector& get_inspector() = 0;
+  /// Returns true if `mpdgram exec` has announced that it wraps the socket with `inode`.
+  [[nodiscard]] virtual bool is_announced(std::uint32_t inode) = 0;
 };
 
 /// Returns the real host, for one thread.

@@ -10,6 +10,8 @@ constexpr Duration kLookupInterval = 1s;
 constexpr Duration kClosedPortProbeInterval = 100ms;
 /// Hosts limit their ICMP errors to one per second, and a failed ARP resolution takes 3 s.
 constexpr Duration kIcmpErrorValidity = 4s;
+/// A socket that was inherited, or has no fixed port, is announced only at its first use.
+constexpr Duration kAnnouncementCheckInterval = 100ms;
 /// The sample for is_ready may be this many sample intervals old, which bounds its cost.
 constexpr int kReadinessAgeFactor = 20;
 /// The socket of an application that polls is rarely empty, so a recent read counts too.
@@ -20,7 +22,8 @@ constexpr Duration kReadinessTimeout = 500ms;
 ConsumerMonitor::ConsumerMonitor(ChannelHost& host, ConsumerRegistry& registry,
                                  const SocketAddress& source, const SocketAddress& destination,
                                  bool has_receipts)
-    : inspector_(host.get_inspector()),
+    : host_(host),
+      inspector_(host.get_inspector()),
       registry_(registry),
       source_(source),
       destination_(destination),
@@ -187,6 +190,21 @@ void ConsumerMonitor::handle_icmp_error(TimePoint now) {
 
 bool ConsumerMonitor::is_unreachable(TimePoint now) const {
   return !socket_ && now < consumer_->error_time.load() + kIcmpErrorValidity;
+}
+
+bool ConsumerMonitor::is_announced(TimePoint now) {
+  const auto lock = lock_queue(now, inspector_.get_sample_interval());
+  if (lock && !socket_->is_announced &&
+      now >= socket_->announcement_check_time + kAnnouncementCheckInterval) {
+    socket_->is_announced = host_.is_announced(socket_->queue.get_sample().inode);
+    socket_->announcement_check_time = now;
+  }
+  return lock && socket_->is_announced;
+}
+
+bool ConsumerMonitor::detect_missing_receipts(TimePoint now, TimePoint start_time) {
+  return consumer_->receipt_time.load() < start_time && is_ready(now) && socket_ &&
+         !socket_->has_logged_missing_receipts.exchange(true);
 }
 
 bool ConsumerMonitor::is_ready(TimePoint now) {

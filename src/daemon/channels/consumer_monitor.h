@@ -33,6 +33,11 @@ class ConsumerMonitor {
 
   /// Returns true if a socket of this network namespace receives the flow, or did within `max_age`.
   bool look_up_socket(TimePoint now, Duration max_age = {});
+  /// Returns true if the flow reaches a socket that `mpdgram exec` has announced.
+  [[nodiscard]] bool is_announced(TimePoint now);
+  /// Returns true, once for each socket, if it is being read although no receipt has arrived since
+  /// `start_time`.
+  [[nodiscard]] bool detect_missing_receipts(TimePoint now, TimePoint start_time);
   /// Returns true if the socket is empty or being read, or is on another host and causes no errors.
   [[nodiscard]] bool is_ready(TimePoint now);
   /// Returns true if any flow to the destination has had a recent ICMP error, and no socket is
@@ -67,6 +72,7 @@ class ConsumerMonitor {
   [[nodiscard]] bool is_stalled(TimePoint now, Duration lifetime) const;
   [[nodiscard]] std::optional<ChannelDropReason> reserve_space(const SendSize& size);
 
+  ChannelHost& host_;
   SocketInspector& inspector_;
   ConsumerRegistry& registry_;
   SocketAddress source_;

@@ -21,6 +21,10 @@ struct Consumer {
   /// Guards `queue`. Hold it while taking a sample: reordered samples would count as a read.
   std::mutex mutex;
   ConsumerQueue queue;  ///< For a socket.
+  // For a socket, and guarded too: the latest result of ChannelHost::is_announced, and its time.
+  bool is_announced = false;
+  TimePoint announcement_check_time = kDistantPast;
+  std::atomic<bool> has_logged_missing_receipts = false;  ///< For a socket.
 };
 
 /// Gives all workers the same Consumer, so that they detect a stall together. Thread-safe.

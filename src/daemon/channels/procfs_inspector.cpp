@@ -73,7 +73,8 @@ std::optional<ListedSocket> parse_entry(const std::string& line) {
   skip_fields(1);  // st
   fields.ignore(std::ssize(line), ':') >> std::hex >> entry.sample.queue_size;
   skip_fields(4);  // tr:tm->when, retrnsmt, uid, timeout
-  fields >> std::dec >> entry.sample.cookie;
+  fields >> std::dec >> entry.sample.inode;
+  entry.sample.cookie = entry.sample.inode;
   skip_fields(2);  // ref, pointer
   fields >> entry.sample.drop_count;
   return fields ? std::optional{entry} : std::nullopt;

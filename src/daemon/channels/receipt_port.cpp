@@ -13,6 +13,9 @@ constexpr std::size_t kMaxReceiptReadCount = 4096;
 }  // namespace
 
 Result<void> ReceiptPort::open_socket(absl::FunctionRef<bool(std::uint16_t)> is_reserved) {
+  if (socket_) {
+    return {};
+  }
   AddressFamily family = AddressFamily::ipv6;  // It carries IPv4 too.
   for (std::uint16_t port = kFirstPort; port <= kLastPort;) {
     auto socket = is_reserved(port) ? make_error(ErrorCode::address_in_use, "reserved")
@@ -55,6 +58,9 @@ bool ReceiptPort::read_receipts() {
 }
 
 bool ReceiptPort::is_receipt(std::span<const std::byte> datagram) const {
+  if (!socket_) {
+    return false;
+  }
   bool has_secret = false;
   receipts::decode_receipt(datagram, [&](receipts::ReceiptType /*type*/, const auto& token) {
     has_secret |= wire::ByteReader{token}.read_integer<std::uint32_t>() == secret_;

@@ -97,7 +97,8 @@ void ReceiptTracker::release_share(TimePoint now, std::size_t count, bool is_mis
   }
 }
 
-void ReceiptTracker::handle_timeouts(TimePoint now) {
+bool ReceiptTracker::handle_timeouts(TimePoint now) {
+  const std::size_t initial_count = pending_.size();
   for (; expired_count_ < pending_.size() && now > pending_[expired_count_].deadline;
        ++expired_count_) {
     // No application may use the datagram any more, so a planned move need not wait for it.
@@ -115,6 +116,7 @@ void ReceiptTracker::handle_timeouts(TimePoint now) {
     settle_unconfirmed(datagram);
     remove_settled_datagrams();
   }
+  return pending_.size() < initial_count;
 }
 
 void ReceiptTracker::report_gap(const Position& position) {

@@ -37,8 +37,9 @@ class ReceiptTracker {
                      std::string_view peer_name);
   void handle_receipt(TimePoint arrival_time, receipts::ReceiptType type, std::uint32_t index,
                       std::uint32_t nonce);
-  /// Every receipt that had arrived by `now` must have been handled.
-  void handle_timeouts(TimePoint now);
+  /// Every receipt that had arrived by `now` must have been handled. Returns true if any datagram
+  /// has timed out.
+  bool handle_timeouts(TimePoint now);
   [[nodiscard]] bool is_empty() const { return pending_.empty(); }
 
  private:

@@ -59,7 +59,7 @@ class SockDiagInspector final : public SocketInspector {
       return std::nullopt;
     }
     const auto& answer = *static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(message));
-    SocketSample sample;
+    SocketSample sample{.inode = answer.idiag_inode};
     std::memcpy(&sample.cookie, answer.id.idiag_cookie, sizeof(sample.cookie));
     mnl_attr_parse(message, sizeof(answer), read_memory_attribute, &sample);
     return sample;

@@ -19,6 +19,7 @@ struct SocketSample {
   std::size_t queue_size = 0;
   std::optional<std::size_t> max_queue_size;
   std::uint32_t drop_count = 0;
+  std::uint32_t inode = 0;
 };
 
 /// Reads the state of other processes' UDP sockets, which needs no privilege.

@@ -8,6 +8,7 @@
 #include "runtime/io/clock_id.h"
 #include "runtime/io/event_sources.h"
 #include "runtime/io/poller.h"
+#include "runtime/program/announcement_address.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -128,6 +129,16 @@ class SystemHost final : public ChannelHost {
     return SocketAddress{io::from_native_address(source).ip, 0, destination.family};
   }
   SocketInspector& get_inspector() override { return *inspector_; }
+  bool is_announced(std::uint32_t inode) override {
+    const io::FileDescriptor probe{socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+    for (int index = 0; index < program::kMaxAnnouncementCount; ++index) {
+      const program::AnnouncementAddress address{inode, index};
+      if (connect(probe.get(), address.get_name(), address.get_size()) == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
 
  private:
   Result<std::unique_ptr<ChannelSocket>> add_socket(io::UdpSocket socket, std::uint64_t token,

@@ -126,7 +126,8 @@ void UdpChannel::read_datagrams(TimePoint now) {
 void UdpChannel::handle_datagram(TimePoint now, const ReceivedPacket& packet) {
   const SocketAddress& source = packet.route.remote;
   // It confirms nothing, because this socket's arrival times are lower bounds.
-  if (config_.has_receipts && context_.worker.receipt_port.is_receipt(packet.bytes)) {
+  if (config_.receipt_mode != ReceiptMode::never &&
+      context_.worker.receipt_port.is_receipt(packet.bytes)) {
     if (!std::exchange(has_logged_receipt_, true)) {
       log_message(LogLevel::warning,
                   "{}: channel {}: ignoring the receipts that {} sends to the data port; send them "

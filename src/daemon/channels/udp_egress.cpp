@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/address_checks.h"
+#include "daemon/channels/udp_channel.h"
 #include "daemon/common/logging.h"
 
 namespace mpdgram::daemon {
@@ -20,10 +21,18 @@ bool precedes_transmission(int error_number) {
 
 }  // namespace
 
+Result<void> WorkerContext::open_receipt_port() {
+  return receipt_port.open_socket(
+      [&](std::uint16_t port) { return is_configured_port(port, configs); });
+}
+
 UdpEgress::~UdpEgress() {
   receipts_.reset();
   notice_limiter_ = {};
   write_pending_notices();
+  if (notices_.is_empty() || follow_announcement(host_.get_time())) {
+    return;
+  }
   for (; !notices_.is_empty(); notices_.remove_first_notice()) {
     if (const Notice notice = notices_.get_first_notice(); is_state_change(notice.record.type)) {
       send_notice(notice);  // It may still fit.
@@ -31,17 +40,44 @@ UdpEgress::~UdpEgress() {
   }
 }
 
-void UdpEgress::set_destination(const SocketAddress& destination) {
+void UdpEgress::start_monitor(SocketAddress destination, bool has_receipts) {
   receipts_.reset();
-  source_ = {};
+  has_receipts_ = has_receipts;
   monitor_.emplace(host_, context_.worker.consumers, socket_.get_local_address(), destination,
-                   config_.has_receipts);
-  if (config_.has_receipts) {
+                   has_receipts);
+  if (source_ != SocketAddress{}) {
+    monitor_->set_source(source_);
+  }
+  if (has_receipts) {
     receipts_ = std::make_unique<ReceiptTracker>(
         context_.worker.receipt_port, *monitor_, context_.counters,
         config_.has_header ? std::bind_front(&UdpEgress::queue_notice, this)
                            : ReceiptTracker::NoticeHandler{});
   }
+}
+
+std::optional<ChannelDropReason> UdpEgress::follow_announcement(TimePoint now) {
+  if (config_.receipt_mode == ReceiptMode::exec && !monitor_->is_announced(now)) {
+    if (!monitor_->lacks_socket()) {
+      return ChannelDropReason::no_destination;
+    }
+    monitor_->handle_icmp_error(now);  // As a datagram for the closed port would cause.
+    return ChannelDropReason::port_unreachable;
+  }
+  if (config_.receipt_mode == ReceiptMode::automatic &&
+      monitor_->is_announced(now) != has_receipts_) {
+    if (!has_receipts_ && !context_.worker.open_receipt_port()) {
+      send_error_number_ = EADDRNOTAVAIL;
+      return ChannelDropReason::socket_error;
+    }
+    start_monitor(monitor_->get_destination(), !has_receipts_);
+  }
+  return std::nullopt;
+}
+
+void UdpEgress::set_destination(const SocketAddress& destination) {
+  source_ = {};
+  start_monitor(destination, requires_receipts(config_));
   route_source_ = host_.find_route_source(destination);
   if (!config_.listen && !socket_.connect(destination)) {
     route_source_.reset();
@@ -69,8 +105,13 @@ void UdpEgress::request_ticks() {
 
 bool UdpEgress::handle_tick(TimePoint now, bool has_all_receipts) {
   const bool has_unread_datagrams = monitor_->handle_tick(now);
-  if (receipts_ && has_all_receipts) {
-    receipts_->handle_timeouts(now);
+  if (receipts_ && has_all_receipts && receipts_->handle_timeouts(now) &&
+      monitor_->detect_missing_receipts(now, now - ReceiptTracker::kReportTimeout)) {
+    log_message(LogLevel::warning,
+                "channel {}: the application at {} reads without receipts, so it may take headers "
+                "for payload: it runs without mpdgram exec or bypasses it, its buffer is too "
+                "small, or a firewall blocks the receipts",
+                config_.send_options.channel, to_string(monitor_->get_destination()));
   }
   write_pending_notices();
   return has_unread_datagrams || !notices_.is_empty() || (receipts_ && !receipts_->is_empty());
@@ -78,7 +119,7 @@ bool UdpEgress::handle_tick(TimePoint now, bool has_all_receipts) {
 
 std::size_t UdpEgress::get_header_size(std::string_view peer_name) const {
   return (config_.has_header ? kFixedHeaderSize + peer_name.size() : 0) +
-         (config_.has_receipts ? sizeof(receipts::Header) : 0);
+         (has_receipts_ ? sizeof(receipts::Header) : 0);
 }
 
 void UdpEgress::write_deliveries(std::span<const Delivery> deliveries) {
@@ -106,13 +147,17 @@ std::optional<ChannelDropReason> UdpEgress::try_send(std::span<const Delivery> d
       bound.port == monitor_->get_destination().port) {
     return ChannelDropReason::port_unreachable;  // The channel would read it back.
   }
+  write_pending_notices();
+  const TimePoint now = host_.get_time();
+  if (const auto reason = follow_announcement(now)) {
+    return reason;
+  }
   SendSize size{deliveries.size()};
   for (const Delivery& delivery : deliveries) {
     size.byte_count += get_header_size(context_.peer_name) + delivery.payload.size();
   }
-  write_pending_notices();
   const Duration lifetime = deliveries.front().deadline - deliveries.front().capture_time;
-  if (const auto reason = monitor_->begin_send(host_.get_time(), size, lifetime)) {
+  if (const auto reason = monitor_->begin_send(now, size, lifetime)) {
     return reason;
   }
   const auto reason = send_deliveries(deliveries);
@@ -176,6 +221,22 @@ void UdpEgress::settle_sent_deliveries(TimePoint end_time, std::span<const Deliv
   }
 }
 
+std::string UdpEgress::describe_drop(ChannelDropReason reason) const {
+  if (reason == ChannelDropReason::socket_error) {
+    return std::generic_category().message(send_error_number_);
+  }
+  std::string text{to_string(reason)};
+  if (reason == ChannelDropReason::no_destination) {
+    text +=
+        "; receipts = \"exec\" needs an application that runs under mpdgram exec in this network "
+        "namespace. Otherwise set true if it handles the header, or false to accept late reads";
+  } else if (reason == ChannelDropReason::application_stalled && !has_receipts_ &&
+             config_.receipt_mode == ReceiptMode::automatic) {
+    text += "; it will read earlier ones late, which mpdgram exec prevents";
+  }
+  return text;
+}
+
 void UdpEgress::handle_drop(const Delivery& delivery, ChannelDropReason reason) {
   context_.counters.count_drops(reason);
   if (!monitor_) {
@@ -185,9 +246,7 @@ void UdpEgress::handle_drop(const Delivery& delivery, ChannelDropReason reason) 
       std::exchange(logged_drop_reason_, reason) != reason) {
     log_message(LogLevel::warning, "{}: channel {}: dropping datagrams for {}: {}",
                 context_.peer_name, delivery.channel, to_string(monitor_->get_destination()),
-                reason == ChannelDropReason::socket_error
-                    ? std::generic_category().message(send_error_number_)
-                    : std::string{to_string(reason)});
+                describe_drop(reason));
   }
   if (config_.has_header) {
     queue_notice({{RecordType::gap, 1, delivery.epoch, delivery.sequence}, context_.peer_name});
@@ -217,13 +276,16 @@ void UdpEgress::write_pending_notices() {
 
 bool UdpEgress::write_first_notice() {
   const TimePoint now = host_.get_time();
-  const bool is_urgent = notices_.is_urgent();
-  if (!is_urgent && !notice_limiter_.has_token(now, kNoticeLimit)) {
+  if (!notices_.is_urgent() && !notice_limiter_.has_token(now, kNoticeLimit)) {
     return false;
   }
+  // This may add notices, so it comes first.
+  const bool is_unusable = follow_announcement(now).has_value();
+  const bool is_urgent = notices_.is_urgent();
   const Notice notice = notices_.get_first_notice();
   const SendSize size{1, get_header_size(notice.peer_name) + notice.record.payload.size()};
-  if (const auto reason = monitor_->begin_notice(now, size, is_urgent)) {
+  if (const auto reason = is_unusable ? ChannelDropReason::port_unreachable
+                                      : monitor_->begin_notice(now, size, is_urgent)) {
     // An application that starts later has no use for the history of the connections.
     return is_urgent && reason == ChannelDropReason::port_unreachable;
   }
@@ -238,7 +300,7 @@ bool UdpEgress::write_first_notice() {
 
 bool UdpEgress::send_notice(const Notice& notice) {
   std::optional<receipts::Header> prefix;
-  if (config_.has_receipts) {
+  if (has_receipts_) {
     prefix = context_.worker.receipt_port.make_header(receipts::Header::kIsNotice |
                                                       receipts::Header::kHasVersion1Header);
   }

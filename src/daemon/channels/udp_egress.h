@@ -18,11 +18,19 @@ class UdpEgress;
 using EgressHook =
     boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
+[[nodiscard]] inline bool requires_receipts(const ChannelConfig& config) {
+  return config.receipt_mode == ReceiptMode::always || config.receipt_mode == ReceiptMode::exec;
+}
+
 /// What the channels of one worker share. It outlives them.
 struct WorkerContext {
+  /// Does nothing if it is open.
+  [[nodiscard]] Result<void> open_receipt_port();
+
   PortSet& ports;
   ChannelHost& host;
   ConsumerRegistry& consumers;
+  std::span<const ChannelConfig> configs;
   ReceiptPort receipt_port{host};
   HeaderEncoder encoder;
   RefusalLog refusal_log;
@@ -79,6 +87,9 @@ class UdpEgress : public EgressHook {
   [[nodiscard]] bool handle_tick(TimePoint now, bool has_all_receipts);
 
  private:
+  void start_monitor(SocketAddress destination, bool has_receipts);
+  /// Adapts the format to the application's current socket. Returns why that must get nothing.
+  [[nodiscard]] std::optional<ChannelDropReason> follow_announcement(TimePoint now);
   void request_ticks();
   void queue_notice(const Notice& notice);
   void write_pending_notices();
@@ -93,12 +104,14 @@ class UdpEgress : public EgressHook {
   void settle_sent_deliveries(TimePoint end_time, std::span<const Delivery> deliveries);
   /// Sets `send_error_number_`, and returns true if that is 0.
   bool send_datagrams(std::span<const Payload> datagrams);
+  [[nodiscard]] std::string describe_drop(ChannelDropReason reason) const;
   void handle_drop(const Delivery& delivery, ChannelDropReason reason);
 
   ChannelContext& context_;
   ChannelHost& host_;
   const ChannelConfig& config_;
   ChannelSocket& socket_;
+  bool has_receipts_ = false;
   int send_error_number_ = 0;
   /// Of datagrams, until an ICMP error counts them as dropped.
   std::size_t latest_send_count_ = 0;
@@ -106,7 +119,7 @@ class UdpEgress : public EgressHook {
   SocketAddress source_;  ///< Unspecified: the kernel selects the IP address.
   NoticeQueue notices_;   ///< Empty without `monitor_`.
   std::optional<ConsumerMonitor> monitor_;
-  std::unique_ptr<ReceiptTracker> receipts_;   ///< With `monitor_`, if the channel has receipts.
+  std::unique_ptr<ReceiptTracker> receipts_;   ///< With `has_receipts_`.
   std::optional<SocketAddress> route_source_;  ///< At set_destination.
   RateLimiter notice_limiter_;
 };

@@ -34,7 +34,7 @@ class UdpPort final : public ApplicationPort {
       : configs_(configs.begin(), configs.end()),
         shared_(shared),
         host_(std::move(host)),
-        worker_{ports, *host_, shared != nullptr ? shared->consumers : own_consumers_} {
+        worker_{ports, *host_, shared != nullptr ? shared->consumers : own_consumers_, configs_} {
     for (std::size_t index = 0; index < configs_.size(); ++index) {
       channels_.set(configs_[index].send_options.channel);
       if (const std::string& name = configs_[index].forward_host; !name.empty()) {
@@ -44,12 +44,10 @@ class UdpPort final : public ApplicationPort {
     update_timer();
   }
 
+  /// An `automatic` channel opens it only for an application that needs it.
   Result<void> open_receipt_port() {
-    if (std::ranges::none_of(configs_, &ChannelConfig::has_receipts)) {
-      return {};
-    }
-    return worker_.receipt_port.open_socket(
-        [&](std::uint16_t port) { return is_configured_port(port, configs_); });
+    return std::ranges::any_of(configs_, requires_receipts) ? worker_.open_receipt_port()
+                                                            : Result<void>{};
   }
 
   /// Opens the channels of `peer` that are not open. Returns the first failure.
@@ -98,7 +96,9 @@ class UdpPort final : public ApplicationPort {
       if (config.forward) {
         ConsumerMonitor monitor = make_monitor(*config.forward);
         const ChannelId id = config.send_options.channel;
-        readiness.ready[id] = monitor.is_ready(now) || readiness.ready[id];
+        const bool is_usable =
+            config.receipt_mode != ReceiptMode::exec || monitor.is_announced(now);
+        readiness.ready[id] = (is_usable && monitor.is_ready(now)) || readiness.ready[id];
         readiness.unreachable[id] = monitor.is_unreachable(now);
       }
     }

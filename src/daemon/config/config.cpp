@@ -91,7 +91,7 @@ SettingSpecs list_client_settings(ServiceConfig& service, RobotConfig& endpoint,
        "[,socket_queue=true]"},
       {"channel", any_number, store_client_channel(service.channels), "id=ID,listen=HOST:PORT,...",
        "A UDP application: [,forward=HOST:PORT][,priority=normal][,lifetime_ms=150]"
-       "[,receipts=true][,header=true][,batch=false]"}};
+       "[,receipts=exec][,header=true][,batch=false]"}};
 }
 
 /// Returns the directory of the XDG Base Directory Specification for a user's state files.
@@ -126,7 +126,7 @@ SettingSpecs list_settings(GatewayServiceConfig& config) {
         "changes"},
        {"channel", any_number, store_gateway_channel(config.channels),
         "id=ID,forward=HOST:PORT,...",
-        "A UDP application: [,priority=normal][,lifetime_ms=150][,receipts=true]"
+        "A UDP application: [,priority=normal][,lifetime_ms=150][,receipts=exec]"
         "[,header=true][,batch=false][,source_network=CIDR]"},
        {"workers", optional, store_integer(config.worker_count, 1, kMaxWorkerCount), "N",
         "The packet workers, which share threads at low load (default: one per core, at most 8)"},

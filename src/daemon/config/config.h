@@ -22,6 +22,15 @@ struct Ipv4Network {
   std::uint32_t host_mask = 0;
 };
 
+/// Whether an application gets the header with the deadline, and confirms each datagram. Only then
+/// does it read nothing late. See journal/safe-channel-default.md.
+enum class ReceiptMode : std::uint8_t {
+  automatic,  ///< If `mpdgram exec` has announced its socket.
+  exec,       ///< The same, and any other socket gets nothing.
+  always,
+  never,
+};
+
 /// A mapping between a channel of the connection and a local UDP application.
 struct ChannelConfig {
   /// The channel, and the priority and lifetime of the datagrams that this end sends on it.
@@ -40,10 +49,7 @@ struct ChannelConfig {
   bool has_header = false;
   /// Whether datagrams that arrive back to back are admitted together or not at all.
   bool batches_bursts = true;
-  /// Whether the application confirms each datagram, which `delivered` needs. Off by default,
-  /// because it must parse a header or run under `mpdgram exec`. Turn it on for exact outcomes, and
-  /// so that the application reads nothing late; see journal/channel-receipts.md.
-  bool has_receipts = false;
+  ReceiptMode receipt_mode = ReceiptMode::automatic;
 };
 
 /// Returns false if the socket on `config.listen` lacks the address family of `address`.

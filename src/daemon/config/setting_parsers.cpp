@@ -83,6 +83,16 @@ Result<Ipv4Network> parse_source_network(std::string_view text) {
       quote_text(text));
 }
 
+Result<ReceiptMode> parse_receipt_mode(std::string_view text) {
+  if (text == "exec") {
+    return ReceiptMode::exec;
+  }
+  if (const auto is_enabled = parse_boolean(text)) {
+    return *is_enabled ? ReceiptMode::always : ReceiptMode::never;
+  }
+  return make_error("expected exec, true or false, but found {}", quote_text(text));
+}
+
 Result<void> reject_trust_network(const Setting& setting) {
   return make_setting_error(
       setting,
@@ -117,7 +127,7 @@ Result<void> parse_channel(const Setting& setting, SettingSpecs specs, ChannelCo
                                               kMaxLifetime / milliseconds{1})},
                 {"header", optional, store_value(channel.has_header, parse_boolean)},
                 {"batch", optional, store_value(channel.batches_bursts, parse_boolean)},
-                {"receipts", optional, store_value(channel.has_receipts, parse_boolean)},
+                {"receipts", optional, store_value(channel.receipt_mode, parse_receipt_mode)},
                 {"trust_network", optional, reject_trust_network}});
   if (auto result = apply_fields(specs, setting); !result) {
     return result;

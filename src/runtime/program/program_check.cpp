@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <cstring>
+#include <utility>
 
 /// The linker defines this as the ELF header of the file that contains this code.
 extern "C" [[gnu::visibility("hidden")]] const ElfW(Ehdr) kOwnElfHeader __asm__("__ehdr_start");
@@ -93,6 +94,11 @@ class FileImage {
     return {rest.begin(), std::ranges::find(rest, '\0')};
   }
 
+  [[nodiscard]] std::string_view read_bytes(std::size_t offset, std::size_t size) const {
+    const std::string_view rest = get_suffix(offset);
+    return {rest.begin(), rest.begin() + std::min(rest.size(), size)};
+  }
+
  private:
   [[nodiscard]] std::string_view get_suffix(std::size_t offset) const {
     std::string_view rest = content_;
@@ -140,6 +146,24 @@ bool contains_liburing(const FileImage& image, const ElfW(Ehdr) & header) {
   return false;
 }
 
+/// Returns true if `code` loads the number of io_uring_setup, and then makes a system call.
+bool calls_io_uring_setup(std::string_view code) {
+  using namespace std::string_view_literals;
+  constexpr std::size_t kMaxDistance = 128;
+  const auto [load, call] = kOwnElfHeader.e_machine == EM_X86_64
+                                ? std::pair{"\xb8\xa9\x01\0\0"sv, "\x0f\x05"sv}  // mov eax; syscall
+                                : std::pair{"\x28\x35\x80\xd2"sv, "\x01\0\0\xd4"sv};  // mov x8; svc
+  while (const void* const match =
+             code.empty() ? nullptr : memmem(code.data(), code.size(), load.data(), load.size())) {
+    code.remove_prefix(static_cast<const char*>(match) - code.data() + load.size());
+    if (memmem(code.data(), std::min(code.size(), kMaxDistance), call.data(), call.size()) !=
+        nullptr) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::optional<std::string_view> find_elf_obstacle(const FileImage& image, CheckDepth depth) {
   const auto header = image.read_record<ElfW(Ehdr)>(0);
   if (header.e_machine != kOwnElfHeader.e_machine ||
@@ -157,7 +181,9 @@ std::optional<std::string_view> find_elf_obstacle(const FileImage& image, CheckD
   if (linker.find("ld-musl") != std::string_view::npos) {
     return "is linked with musl instead of glibc";
   }
-  if (depth == CheckDepth::symbols && contains_liburing(image, header)) {
+  const auto text = find_section(image, header, ".text");
+  if (calls_io_uring_setup(image.read_bytes(text.sh_offset, text.sh_size)) ||
+      (depth == CheckDepth::symbols && contains_liburing(image, header))) {
     return "contains liburing, and io_uring receives without the C library";
   }
   return std::nullopt;

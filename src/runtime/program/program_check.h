@@ -17,7 +17,7 @@ using PathBuffer = std::array<char, PATH_MAX>;
 
 enum class CheckDepth : bool {
   headers,
-  symbols,  ///< Also reads the symbol table, which takes milliseconds for a large program.
+  symbols,  ///< Also reads the symbol table.
 };
 
 /// Returns why the program at `path` cannot be wrapped, as a predicate such as "is statically

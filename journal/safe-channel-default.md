@@ -1,0 +1,41 @@
+# A safe default for UDP channels
+
+## Problem
+
+A model that followed the manual with the packaged `robot.toml` paused its program for 0.6 s, and it then read commands that were 0.6 s old,
+even under `mpdgram exec`. Protection needed both that command and `receipts = true`. Either alone failed silently: without the setting the
+program read late, and without the command it got 48 bytes of header before each command.
+
+## Options
+
+Only the chosen one was built. The others were rejected by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| Package `receipts = true` | A program that is started without `exec` executes a header. Upgraded robots keep their edited file, and stay unprotected |
+| Make `true` the default | It also breaks every existing plain application |
+| A probe datagram that the library answers | A plain program gets the probe as a command, even if it is empty |
+| The library registers with the daemon | It must find the daemon, and repeat that after a restart while the program is blocked in `recv` |
+| The deadline in the TTL or TOS field, with a bare payload | No room for a token, and a plain socket still reads late without having asked for it |
+| A mark on the socket that `sock_diag` shows | `/proc/net/udp` shows no option, and NVIDIA's kernels have nothing else |
+| An open file description lock on the socket | Its lifetime is exactly right, but reading `/proc/locks` waits for an RCU grace period, in a worker |
+| **The library announces the socket's inode by an abstract Unix address** | Chosen. Both inspectors know the inode, the namespace is the UDP socket's, and the address ends with the process |
+
+The library announces before `bind`, and otherwise at a socket's first use. The daemon keeps a positive answer for as long as the socket
+exists, and repeats a negative one every 100 ms.
+
+## The values of `receipts`
+
+The bug had no fix without a third value: `true` must keep serving programs that parse the header themselves, and an absent key must keep
+serving plain sockets.
+
+- `exec` sends only to an announced socket. The packaged command channel and the manual's have it, so a plain socket there needs `false`.
+- An absent key follows the announcement. That protects upgraded robots whose programs run under `exec`. When such a plain socket stalls, the daemon's warning says that it will read late.
+- The packaged `gateway.toml` is unchanged. It carries no commands, and it is often unedited, so an upgrade would replace it and cut off its plain applications.
+
+## Costs and limits
+
+- A wrapped program has one more descriptor per UDP socket: at most 128, and 16 for sockets without a fixed port.
+- Under `exec`, a channel without the key now gives `delivered` instead of `forwarded`, and opens the receipt port.
+- The daemon's view of a local socket is up to 2 ms old (longer without `udp_diag`). A plain program that takes over a wrapped one's port within that time can get a header.
+- A wrapped program that passes its socket to one that cannot be wrapped keeps it announced. `exec` warns of such a child, and the daemon of the missing receipts.
