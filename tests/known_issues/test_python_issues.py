@@ -14,16 +14,13 @@ from local_clients import mpdgram
 from loopback_pair import LIFETIME_S, LoopbackPair, try_send
 
 
-@known_issue("AsyncDriver can cancel a long cleanup")
-def test_long_cleanup_can_follow_the_handler_of_a_task_group(link: Link) -> None:
+@known_issue("AsyncDriver can cancel a cleanup that began before the exception")
+def test_long_cleanup_can_begin_before_the_exception(link: Link) -> None:
     steps = []
 
     async def run_block() -> None:
         client = mpdgram.open_client(mpdgram.ClientConfig(socket_path=link.robot.state_directory))
-        async with mpdgram.AsyncDriver(client, on_event=lambda event: 1 / 0) as driver:
-            with contextlib.suppress(Exception):
-                async with asyncio.TaskGroup() as group:
-                    group.create_task(driver.receive())
+        async with mpdgram.AsyncDriver(client, on_event=lambda event: 1 / 0):
             steps.append("start")
             await asyncio.sleep(3)
             steps.append("end")

@@ -220,6 +220,56 @@ async def test_wrapped_exception_of_event_handler_allows_long_cleanup(pair, rece
     record_end_of_cleanup.assert_called_once()
 
 
+async def clean_up_after_task_group(driver, pair, clean_up):
+    with contextlib.suppress(ExceptionGroup):
+        await receive_in_task_group(driver)
+    await clean_up()
+
+
+async def clean_up_after_wait(driver, pair, clean_up):
+    await asyncio.wait([asyncio.create_task(driver.receive())])
+    await clean_up()
+
+
+async def clean_up_after_closed_error(driver, pair, clean_up):
+    with contextlib.suppress(mpdgram.ClosedError):
+        while pair.gateway.get_statistics():
+            await asyncio.sleep(0.001)
+    await clean_up()
+
+
+async def clean_up_in_child_task(driver, pair, clean_up):
+    await asyncio.create_task(clean_up_after_closed_error(driver, pair, clean_up))
+
+
+async def clean_up_in_generator(driver, pair, clean_up):
+    async def read_commands():
+        yield await clean_up_after_wait(driver, pair, clean_up)
+
+    async for _ in read_commands():
+        pass
+
+
+@pytest.mark.parametrize("run_block", [
+    clean_up_after_task_group, clean_up_after_wait, clean_up_after_closed_error,
+    clean_up_in_child_task, clean_up_in_generator])
+@mock.patch("mpdgram._block_canceller._CLEANUP_TIMEOUT", 0.1)
+@run_in_event_loop
+async def test_exception_in_event_handler_allows_long_cleanup_outside_a_handler(pair, run_block):
+    speeds = []
+
+    async def ramp_down():
+        for speed in reversed(range(10)):
+            await asyncio.sleep(0.04)
+            speeds.append(speed)
+
+    with pytest.raises(ZeroDivisionError):
+        async with mpdgram.AsyncDriver(pair.gateway, on_event=lambda event: 1 / 0) as driver:
+            asyncio.get_running_loop().call_later(0.02, pair.robot.abort)
+            await run_block(driver, pair, ramp_down)
+    assert speeds[-1:] == [0]
+
+
 @run_in_event_loop
 async def test_exception_in_event_handler_ends_polling_loop(pair):
     deadline = time.monotonic() + 10
@@ -234,6 +284,7 @@ async def test_exception_in_event_handler_ends_polling_loop(pair):
 
 
 @pytest.mark.parametrize("receiver_count", [0, 1])
+@mock.patch("mpdgram._block_canceller._MAX_CLEANUP_TIMEOUT", 2.5)
 @run_in_event_loop
 async def test_exception_in_event_handler_ends_a_later_wait(pair, receiver_count):
     deadline = time.monotonic() + 10

@@ -2,33 +2,48 @@
 
 import asyncio
 import gc
+import inspect
 import sys
 import traceback
 from collections.abc import Iterator
+from types import FrameType
 from typing import Any
 
-# The time in seconds for a cleanup, such as stopping the motors, that a ClosedError has started or
-# that runs in a task which the block awaits.
+# The least time in seconds from the failure to the cancellation.
 _CLEANUP_TIMEOUT = 2
+# The time in seconds after which a task that may be cleaning up no longer delays it.
+_MAX_CLEANUP_TIMEOUT = 60
+_CHECK_INTERVAL = 0.05
 
 
-def _iterate_coroutines(task: asyncio.Task[Any]) -> Iterator[Any]:
-    """Yield each coroutine in which `task` is suspended."""
-    coroutine: Any = task.get_coro()
-    while getattr(coroutine, "cr_frame", None):
-        yield coroutine
-        coroutine = coroutine.cr_await
+def _iterate_coroutines(task: asyncio.Task[Any]) -> Iterator[tuple[object, FrameType]]:
+    """Yield each coroutine or async generator in which `task` is suspended, and its frame."""
+    awaitable: Any = task.get_coro()
+    while awaitable is not None:
+        if inspect.iscoroutine(awaitable) and awaitable.cr_frame:
+            yield awaitable, awaitable.cr_frame
+            awaitable = awaitable.cr_await
+        elif inspect.isasyncgen(awaitable) and awaitable.ag_frame:
+            yield awaitable, awaitable.ag_frame
+            awaitable = awaitable.ag_await
+        else:  # The awaitable of a generator's step has no attribute for that generator.
+            awaitable = next(filter(inspect.isasyncgen, gc.get_referents(awaitable)), None)
 
 
-def _get_frames(task: asyncio.Task[Any]) -> set[object]:
-    return {coroutine.cr_frame for coroutine in _iterate_coroutines(task)}
+def _get_frames(task: asyncio.Task[Any]) -> set[FrameType]:
+    return {frame for _, frame in _iterate_coroutines(task)}
+
+
+def _get_position(task: asyncio.Task[Any]) -> list[tuple[object, int]]:
+    """Return the `await` expressions at which `task` is suspended."""
+    return [(frame.f_code, frame.f_lasti) for _, frame in _iterate_coroutines(task)]
 
 
 def _is_handling_wrapper(task: asyncio.Task[Any], failure: Exception) -> bool:
     """Return whether `task` handles an exception that groups `failure` or was caused by it."""
     # A suspended coroutine has no attribute for the exception that it handles, but refers to it.
-    pending = [value for value in gc.get_referents(*_iterate_coroutines(task))
-               if value is not failure]
+    coroutines = [coroutine for coroutine, _ in _iterate_coroutines(task)]
+    pending = [value for value in gc.get_referents(*coroutines) if value is not failure]
     visited_ids: set[int] = set()
     while pending:
         error = pending.pop()
@@ -41,19 +56,29 @@ def _is_handling_wrapper(task: asyncio.Task[Any], failure: Exception) -> bool:
 
 
 class BlockCanceller:
-    """Cancels `task` after _CLEANUP_TIMEOUT, unless `failure` has reached it."""
+    """Cancels `task`, unless `failure` has reached it.
+
+    A cleanup can learn of the failure in many ways, but its task then leaves the `await` at which
+    the failure found it. So the cancellation waits until every task is there again, or has ended.
+    """
 
     def __init__(self, task: asyncio.Task[Any], failure: Exception) -> None:
         self._task = task
         self._failure = failure
         self._initial_frames = _get_frames(task)
         self._has_cancelled = False
-        self._timer = task.get_loop().call_later(_CLEANUP_TIMEOUT, self._cancel_task)
+        self._loop = task.get_loop()
+        self._positions = {other: _get_position(other) for other in asyncio.all_tasks(self._loop)}
+        self._deadline = self._loop.time() + _MAX_CLEANUP_TIMEOUT
+        self._timer = self._loop.call_later(_CLEANUP_TIMEOUT, self._cancel_task)
 
     def record_raised_failure(self) -> None:
         """Call it in each task that gets the failure from a waiting call."""
-        if asyncio.current_task() is self._task:
+        task = asyncio.current_task()
+        if task is self._task:
             self._timer.cancel()
+        elif task is not None:
+            self._positions[task] = []  # It may clean up anywhere.
 
     def withdraw_cancellation(self) -> None:
         """Call it when the block exits."""
@@ -66,5 +91,11 @@ class BlockCanceller:
             return
         # Another task may have passed the failure on, as in asyncio.wait_for.
         reached_frames = {frame for frame, _ in traceback.walk_tb(self._failure.__traceback__)}
-        if reached_frames.isdisjoint(self._initial_frames | _get_frames(self._task)):
+        if not reached_frames.isdisjoint(self._initial_frames | _get_frames(self._task)):
+            return
+        if self._loop.time() < self._deadline and any(
+                not task.done() and _get_position(task) != position
+                for task, position in self._positions.items()):
+            self._timer = self._loop.call_later(_CHECK_INTERVAL, self._cancel_task)
+        else:
             self._has_cancelled = self._task.cancel()
