@@ -1,6 +1,9 @@
 #include "bindings/gstreamer/encoder_input.h"
 
+#include <malloc.h>
+
 #include <algorithm>
+#include <utility>
 
 namespace mpdgram::gstreamer {
 namespace {
@@ -61,12 +64,14 @@ void EncoderInput::State::detect_bitrate_change() {
   if (const std::uint64_t current_bitrate = encoder.get_bitrate();
       current_bitrate != expected_bitrate) {
     bitrate_limit = expected_bitrate = current_bitrate;
+    has_restarted |= encoder.get_traits().restarts_at_change;
   }
   encoder.raise_max_bitrate(expected_bitrate);
 }
 
-// New caps restart the encoder with its current settings. Other events must not take the lock,
-// because the encoder's signal handlers, which run under it, may send them.
+// New caps restart the encoder with its current settings, which must not be those for one frame:
+// libaom crashes if it has started without a keyframe interval, and then gets one. Other events
+// must not take the lock, because the encoder's signal handlers, which run under it, may send them.
 GstPadProbeReturn EncoderInput::State::handle_event(GstEvent* event) {
   if (GST_EVENT_TYPE(event) != GST_EVENT_CAPS) {
     return GST_PAD_PROBE_OK;
@@ -74,6 +79,8 @@ GstPadProbeReturn EncoderInput::State::handle_event(GstEvent* event) {
   const std::scoped_lock lock{mutex};
   if (!is_stopped) {
     detect_bitrate_change();
+    encoder.prepare_frame(false);
+    has_restarted = true;
   }
   return GST_PAD_PROBE_OK;
 }
@@ -88,11 +95,17 @@ GstPadProbeReturn EncoderInput::State::handle_frame() {
   if (is_stopped) {
     return GST_PAD_PROBE_OK;
   }
+  // The new threads of a restarted encoder use other arenas of the allocator, which would each keep
+  // a freed copy of its buffers.
+  if (std::exchange(has_restarted, false)) {
+    malloc_trim(0);
+  }
   detect_bitrate_change();
   if (const std::uint64_t new_bitrate = bitrate.exchange(0); new_bitrate > 0) {
     encoder.set_bitrate(bitrate_limit > 0 ? std::min(new_bitrate, bitrate_limit.load())
                                           : new_bitrate);
     expected_bitrate = encoder.get_bitrate();
+    has_restarted |= encoder.get_traits().restarts_at_change;
     encoder.raise_max_bitrate(expected_bitrate);
   }
   encoder.prepare_frame(is_keyframe_due.exchange(false));

@@ -41,10 +41,11 @@ class EncoderInput {
     [[nodiscard]] GstPadProbeReturn handle_event(GstEvent* event);
     void detect_bitrate_change();
 
-    std::mutex mutex;  ///< Guards the next three members.
+    std::mutex mutex;  ///< Guards the next four members.
     EncoderControl encoder;
     std::uint64_t expected_bitrate = encoder.get_bitrate();
     bool is_stopped = false;
+    bool has_restarted = false;  ///< Or will have, once it has got the current frame.
     std::atomic<std::uint64_t> bitrate_limit = 0;
     std::atomic<std::uint64_t> bitrate = 0;  ///< 0: no change is pending.
     std::atomic<bool> is_keyframe_due = false;
