@@ -52,14 +52,18 @@ void ChannelSettings::get_property(guint property, GValue* value) const {
   }
 }
 
-std::unique_ptr<Client> open_channel_client(GstElement* element, const ChannelSettings& settings) {
+ClientConfig make_client_config(const ChannelSettings& settings) {
   ClientConfig config{.socket_path = settings.socket_path,
                       .channels = {settings.channel},
                       .allows_absent_daemon = true};
   if (!settings.robot_name.empty()) {
     config.robots = {settings.robot_name};
   }
-  auto client = open_client(config);
+  return config;
+}
+
+std::unique_ptr<Client> open_channel_client(GstElement* element, const ChannelSettings& settings) {
+  auto client = open_client(make_client_config(settings));
   if (!client) {
     GST_ELEMENT_ERROR(element, RESOURCE, OPEN_READ_WRITE, ("%s", client.error().message.c_str()),
                       ("The property `socket` selects the daemon."));

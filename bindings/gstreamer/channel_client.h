@@ -31,6 +31,7 @@ struct ChannelSettings {
   void get_property(guint property, GValue* value) const;
 };
 
+[[nodiscard]] ClientConfig make_client_config(const ChannelSettings& settings);
 /// Returns null after it has posted an error message on `element`.
 [[nodiscard]] std::unique_ptr<Client> open_channel_client(GstElement* element,
                                                           const ChannelSettings& settings);

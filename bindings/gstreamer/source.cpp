@@ -16,6 +16,8 @@ constexpr Duration kPrefetchInterval = 10ms;
 constexpr Duration kMinReattachInterval = 500ms;
 constexpr Duration kSustainedReattachInterval = 10s;
 constexpr int kReattachBurstSize = 3;
+constexpr Duration kMinAttachRetryDelay = 5ms;
+constexpr Duration kMaxAttachRetryDelay = 1s;
 constexpr std::size_t kMaxQueuedBufferCount = 256;
 /// Limits how long a frame with a wrong timestamp can wait.
 constexpr Duration kMaxReorderingDelay = 500ms;
@@ -34,32 +36,31 @@ Duration Source::get_latency() const {
 }
 
 bool Source::start_receiver() {
-  client_ = open_channel_client(GST_ELEMENT(element_), settings_);
-  if (client_) {
-    receiver_.emplace(*client_, settings_);
-    timestamps_ = {};
-    reattach_time_ =
-        std::max(client_->get_time() + kMinReattachInterval,
-                 reattach_refill_time_ - (kReattachBurstSize - 1) * kSustainedReattachInterval);
-    descriptor_.fd = client_->get_descriptor();
-    gst_poll_add_fd(poll_.get(), &descriptor_);
-    gst_poll_fd_ctl_read(poll_.get(), &descriptor_, TRUE);
-    if (!run_or_post_error(GST_ELEMENT(element_), [this] {
-          prefetch_thread_ =
-              io::start_background_thread(std::bind_front(&Source::run_prefetch_loop, this));
-        })) {
-      stop_receiver();
-    }
+  if (auto client = open_channel_client(GST_ELEMENT(element_), settings_)) {
+    adopt_client(std::move(client));
   }
   return client_ != nullptr;
+}
+
+void Source::adopt_client(std::unique_ptr<Client> client) {
+  client_ = std::move(client);
+  receiver_.emplace(*client_, settings_);
+  timestamps_ = {};
+  reattach_time_ =
+      std::max(client_->get_time() + kMinReattachInterval,
+               reattach_refill_time_ - (kReattachBurstSize - 1) * kSustainedReattachInterval);
+  descriptor_.fd = client_->get_descriptor();
+  gst_poll_add_fd(poll_.get(), &descriptor_);
+  gst_poll_fd_ctl_read(poll_.get(), &descriptor_, TRUE);
+  prefetch_thread_ = std::jthread{std::bind_front(&Source::run_prefetch_loop, this)};
 }
 
 void Source::stop_receiver() {
   prefetch_thread_ = {};
   queue_.clear();
-  gst_poll_remove_fd(poll_.get(), &descriptor_);
   receiver_.reset();
   if (client_) {
+    gst_poll_remove_fd(poll_.get(), &descriptor_);
     client_->close();  // A forked child's copy would otherwise stay attached.
   }
   client_.reset();
@@ -67,6 +68,9 @@ void Source::stop_receiver() {
 
 GstFlowReturn Source::wait_for_buffer(GstBuffer** buffer) {
   const std::scoped_lock lock{mutex_};
+  if (!wait_for_client()) {
+    return GST_FLOW_FLUSHING;
+  }
   StallWarner warner;
   TimePoint check_time = client_->get_time() + FrameReceiver::kStallDuration;
   while (gst_poll_wait(poll_.get(), get_poll_timeout().count()) >= 0 || errno != EBUSY) {
@@ -85,6 +89,9 @@ GstFlowReturn Source::wait_for_buffer(GstBuffer** buffer) {
     }
     if (!update_attachment()) {
       return GST_FLOW_ERROR;
+    }
+    if (!wait_for_client()) {
+      break;
     }
     if (const TimePoint now = client_->get_time(); now >= check_time) {
       check_time = now + kStallCheckInterval;
@@ -115,7 +122,24 @@ bool Source::update_attachment() {
   reattach_refill_time_ =
       std::max(reattach_refill_time_, client_->get_time()) + kSustainedReattachInterval;
   stop_receiver();
-  return start_receiver();
+  return true;
+}
+
+bool Source::wait_for_client() {
+  bool has_warned = false;
+  for (Duration delay = kMinAttachRetryDelay; !client_;
+       delay = std::min(2 * delay, kMaxAttachRetryDelay)) {
+    if (auto client = open_client(make_client_config(settings_))) {
+      adopt_client(std::move(*client));
+    } else if (gst_poll_wait(poll_.get(), delay.count()) < 0 && errno == EBUSY) {
+      return false;
+    } else if (delay == kMaxAttachRetryDelay && !std::exchange(has_warned, true)) {
+      post_warning(GST_ELEMENT(element_), "No picture on channel " +
+                                              std::to_string(settings_.channel) + ". The element " +
+                                              client.error().message + ".");
+    }
+  }
+  return true;
 }
 
 GstFlowReturn Source::pop_buffer(GstBuffer** buffer) {

@@ -40,9 +40,13 @@ class Source {
     TimePoint expiry_time;
   };
 
-  /// Attaches again if a lease refuses the requests for a keyframe, because a driven robot makes
-  /// one for each new reader. Returns false after it has posted an error.
+  void adopt_client(std::unique_ptr<Client> client);
+  /// Detaches if a lease refuses the requests for a keyframe, because a driven robot makes one for
+  /// each new reader. Returns false after it has posted an error.
   [[nodiscard]] bool update_attachment();
+  /// Attaches again if there is no client. A full daemon refuses that until it has noticed the end
+  /// of the previous one. Returns false if the element is flushing.
+  [[nodiscard]] bool wait_for_client();
   [[nodiscard]] Duration get_poll_timeout() const;
   [[nodiscard]] GstFlowReturn pop_buffer(GstBuffer** buffer);
   /// Returns false if the receiver has no frame.

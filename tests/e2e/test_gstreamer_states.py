@@ -1,15 +1,19 @@
 """The video elements through seeks, flushes, state changes and changes of their settings."""
 
 import collections
+import contextlib
 import itertools
 import multiprocessing
+import os
 import re
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
 from daemons import Link, wait_until
+from local_clients import ClientGroup
 from pipelines import CAMERA, ENCODER, RAW_CAPS, Gst, Pipelines, Recording
 
 
@@ -215,6 +219,42 @@ def test_paused_viewer_on_the_gateway_recovers_during_a_takeover(fleet, pipeline
     sender.wait_for_frames(30)
     real_time.check_condition(len(receiver.frames) > frame_count, "a frame within 30 frames")
     wait_until(lambda: len(receiver.frames) > frame_count, "a frame arrives")
+
+
+def test_viewer_survives_a_full_gateway_during_a_takeover(fleet, pipelines):
+    key, link = fleet.authorize_operator("alice"), fleet.start_link()
+    sender = pipelines.start_sender(link.robot)
+    operator = fleet.start_operator(key, "r1", link.gateways, "--timeout-s=30")
+    operator.wait_for_log("holding the lease")
+    # A link to another daemon makes the refusal certain, which at one daemon is a race.
+    full_gateway = fleet.start_gateway("--workers=1", name="full-gateway")
+    clients = pipelines.enter_context(contextlib.closing(ClientGroup()))
+    for _ in range(128):
+        clients.attach_client(full_gateway)
+    socket_path = fleet.directory / "viewer.sock"
+
+    def select_daemon(daemon):
+        (fleet.directory / "new.sock").symlink_to(daemon.state_directory / "client.sock")
+        (fleet.directory / "new.sock").replace(socket_path)
+
+    select_daemon(link.gateway)
+    receivers = [pipelines.start_pipeline(f"mpdgramsrc socket={socket_path} robot=r1 "
+                                          "! fakesink name=end async=false")
+                 for _ in range(2)]
+    for receiver in receivers:
+        receiver.wait_for_frames()
+    select_daemon(full_gateway)
+    for receiver in receivers:
+        change_state(receiver, Gst.State.PAUSED)
+    sender.wait_for_frames(45)
+    for receiver in receivers:
+        change_state(receiver, Gst.State.PLAYING)
+
+    for receiver in receivers:
+        assert receiver.wait_for_message("128 clients").startswith("warning: No picture")
+    receivers[0].close()
+    select_daemon(link.gateway)
+    receivers[1].wait_for_frames()
 
 
 def test_slow_viewer_on_the_gateway_costs_other_cameras_few_keyframes(fleet, pipelines):
@@ -505,6 +545,24 @@ def test_stop_restores_the_keyframe_interval_of_av1enc(link, pipelines):
     assert sender.get_encoder_property("keyframe-max-dist") == 120
 
 
+def test_av1enc_restarts_with_its_own_keyframe_interval(link, pipelines):
+    sender = pipelines.start_sender(
+        link.robot, camera=f"{CAMERA} ! valve name=valve",
+        encoder="av1enc name=encoder usage-profile=realtime cpu-used=8 keyframe-max-dist=120")
+    valve, encoder = sender.get_element("valve"), sender.get_element("encoder")
+    handler = encoder.connect("notify::keyframe-max-dist", lambda *_: (
+        valve.set_property("drop", sender.get_encoder_property("keyframe-max-dist") == 0)))
+    sender.wait_for_frames(1)
+    link.robot.stop(signal.SIGKILL)
+    wait_until(lambda: valve.get_property("drop"), "a keyframe request")
+    encoder.disconnect(handler)
+
+    encoder.get_static_pad("sink").send_event(
+        Gst.Event.new_caps(Gst.Caps.from_string(RAW_CAPS.replace("30/1", "15/1"))))
+
+    assert sender.get_encoder_property("keyframe-max-dist") == 120
+
+
 def test_sink_warns_of_a_camera_that_never_gives_a_frame(link, pipelines):
     sender = pipelines.start_sender(link.robot, camera=f"{CAMERA} ! valve drop=true")
 
@@ -553,6 +611,24 @@ def test_x265_starts_again_with_a_higher_bit_rate(link, pipelines):
     change_state(sender, Gst.State.PLAYING)
     sender.wait_for_frames(1)
     assert sender.get_encoder_property("option-string").endswith("vbv-bufsize=150")
+
+
+def test_restarts_of_x265_do_not_grow_the_process(link, pipelines):
+    def get_resident_mib():
+        page_count = int(Path("/proc/self/statm").read_text().split()[1])
+        return page_count * os.sysconf("SC_PAGESIZE") >> 20
+
+    sender = pipelines.start_sender(
+        link.robot,
+        camera=CAMERA.replace("160,height=120", "640,height=360").replace("snow", "ball"),
+        encoder="x265enc name=encoder tune=zerolatency speed-preset=ultrafast bitrate=300 "
+                "option-string=pools=32")
+    sizes_mib = []
+    for index in range(35):
+        sender.get_element("encoder").set_property("bitrate", 300 + index)
+        sender.wait_for_frames(3)
+        sizes_mib.append(get_resident_mib())
+    assert min(sizes_mib[-5:]) - max(sizes_mib[:5]) < 40
 
 
 def test_x265_follows_a_higher_bit_rate_while_playing(link, pipelines):
