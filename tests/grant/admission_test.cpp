@@ -141,6 +141,16 @@ TEST_F(GrantAdmissionTest, ClockThatIsSetBackExtendsNoGrant) {
   EXPECT_EQ(get_revocation_time() / 1s, 10);
 }
 
+TEST_F(GrantAdmissionTest, RenewalAfterClockIsSetBackAddsOnlyTheDifferenceOfTheExpiries) {
+  const PeerId peer = connect_holder();
+  clock_step = -30s;
+  EXPECT_EQ(renew_grant(peer, sign_credential(grant)), GrantError::none);
+  grant.expiry_time += 2s;
+  EXPECT_EQ(renew_grant(peer, sign_credential(grant)), GrantError::none);
+  fleet.run_for(60s);
+  EXPECT_EQ(get_revocation_time() / 1s, 12);
+}
+
 TEST_F(GrantAdmissionTest, ClockThatIsSetAheadEndsGrantWithinASecond) {
   connect_holder();
   clock_step = 1h;
@@ -156,6 +166,18 @@ TEST_F(GrantAdmissionTest, EnrolledKeyStaysWhatItsFileSays) {
   EXPECT_EQ(gateway.find_events<Connected>().at(0).peer, PeerId{0});
   EXPECT_EQ(gateway.get_core().find_grant(fleet.get_time(), PeerId{0}), nullptr);
   EXPECT_THAT(gateway.get_reset_reasons(), IsEmpty());
+}
+
+TEST_F(GrantAdmissionTest, EnrollingAKeyEndsItsGrantAtOnce) {
+  const PeerId peer = connect_holder();
+  std::vector<Peer> peers = gateway.config.robots;
+  peers.push_back({"bob", grant.holder_key, PeerRole::observer});
+  ASSERT_TRUE(gateway.get_core().set_robots(fleet.get_time(), peers));
+  fleet.flush_node(gateway);
+  fleet.run_for(5s);
+  EXPECT_EQ(get_revocation_time(), 1s);
+  EXPECT_EQ(renew_grant(peer, sign_credential(grant)), GrantError::expired);
+  EXPECT_EQ(gateway.get_core().get_peer(gateway.find_events<Connected>().at(1).peer)->name, "bob");
 }
 
 TEST_F(GrantAdmissionTest, GrantWithNameOfRobotDoesNotReplaceIt) {

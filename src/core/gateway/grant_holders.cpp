@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/duration_math.h"
 #include "base/peer_name.h"
 
 namespace mpdgram::gateway {
@@ -19,6 +20,13 @@ constexpr int kMaxIdleSweepCount = 90;
 void GrantHolders::set_verifier(TimePoint now, SharedCredentialVerifier verifier) {
   verifier_ = std::move(verifier);
   check_time_ = holders_.empty() ? kNever : now;
+}
+
+void GrantHolders::set_directory(SharedPeerDirectory directory) {
+  if (directory != directory_) {
+    directory_ = std::move(directory);
+    check_time_ = holders_.empty() ? kNever : kDistantPast;
+  }
 }
 
 Result<Grant, GrantError> GrantHolders::verify_credential(crypto::ByteView credential,
@@ -62,8 +70,8 @@ std::optional<PeerId> GrantHolders::find_or_add_holder(TimePoint now, const Gran
 void GrantHolders::set_grant(TimePoint now, PeerId peer, const Grant& grant) {
   Holder& holder = holders_.at(peer);
   holder.grant = grant;
-  holder.deadline = now + verifier_->get_remaining_validity(grant);
-  check_time_ = std::min({check_time_, holder.deadline, now + kHolderSweepInterval});
+  holder.deadline.update_time(now, *verifier_, grant);
+  check_time_ = std::min({check_time_, holder.deadline.get_time(), now + kHolderSweepInterval});
 }
 
 const Peer* GrantHolders::find_identity(PeerId peer) const {
@@ -73,7 +81,7 @@ const Peer* GrantHolders::find_identity(PeerId peer) const {
 
 const Grant* GrantHolders::find_grant(PeerId peer, TimePoint now) const {
   const auto entry = holders_.find(peer);
-  return entry != holders_.end() && entry->second.grant && now < entry->second.deadline
+  return entry != holders_.end() && entry->second.grant && now < entry->second.deadline.get_time()
              ? &*entry->second.grant
              : nullptr;
 }
@@ -88,13 +96,16 @@ std::vector<PeerId> GrantHolders::take_ended_holders(TimePoint now) {
     if (!holder.grant) {
       continue;
     }
-    holder.deadline =
-        std::min(holder.deadline, now + verifier_->get_remaining_validity(*holder.grant));
-    if (holder.deadline <= now) {
+    holder.deadline.update_time(now, *verifier_, *holder.grant);
+    const auto listed_peer =
+        directory_ ? directory_->find_by_key(holder.identity.public_key) : std::nullopt;
+    if (holder.deadline.get_time() <= now ||
+        (listed_peer && directory_->is_authorized(*listed_peer))) {
       holder.grant.reset();
+      holder.deadline = {};
       ended_holders.push_back(peer);
     } else {
-      check_time_ = std::min({check_time_, holder.deadline, now + kHolderSweepInterval});
+      check_time_ = std::min({check_time_, holder.deadline.get_time(), now + kHolderSweepInterval});
     }
   }
   std::ranges::sort(ended_holders);  // The order of the hash table differs between processes.

@@ -8,7 +8,8 @@
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include "core/gateway/credential_verifier.h"
+#include "core/gateway/grant_deadline.h"
+#include "core/gateway/peer_directory.h"
 
 namespace mpdgram::gateway {
 
@@ -25,6 +26,8 @@ class GrantHolders {
 
   /// The grants that `verifier` would refuse end at the next take_ended_holders.
   void set_verifier(TimePoint now, SharedCredentialVerifier verifier);
+  /// So do the grants of the keys that `directory` authorizes, because a listed key ignores them.
+  void set_directory(SharedPeerDirectory directory);
   [[nodiscard]] Result<Grant, GrantError> verify_credential(crypto::ByteView credential,
                                                             const PublicKey& operator_key) const;
 
@@ -55,13 +58,13 @@ class GrantHolders {
   struct Holder {
     Peer identity;
     std::optional<Grant> grant;
-    /// The grant ends then, even if the wall clock is set back.
-    TimePoint deadline;
+    GrantDeadline deadline;
     /// Sweeps are counted instead of time, so that a stalled worker first handles its events.
     int idle_sweep_count = 0;
   };
 
   SharedCredentialVerifier verifier_;
+  SharedPeerDirectory directory_;  ///< Null until it is replaced for the first time.
   absl::node_hash_map<PeerId, Holder> holders_;
   /// By Grant::holder_key, the operator's key and the name.
   std::map<std::tuple<PublicKey, PublicKey, std::string>, PeerId> ids_;

@@ -14,6 +14,7 @@ RobotRegistry::RobotRegistry(SharedPeerDirectory directory)
 void RobotRegistry::set_directory(SharedPeerDirectory directory) {
   directory_ = std::move(directory);
   is_enabled_.resize(directory_->size());
+  holders_.set_directory(directory_);
 }
 
 void RobotRegistry::apply_change(const PeerChange& change) {
