@@ -6,6 +6,8 @@ mpdgram_add_test(api
 
 mpdgram_add_test(gateway_learning SOURCES membership_test.cpp DEPENDS mpdgram_api mpdgram_process)
 
+mpdgram_add_test(web_server SOURCES web_server_test.cpp DEPENDS mpdgram_console_server mpdgram_process)
+
 mpdgram_add_test(steady_state SOURCES steady_state_test.cpp DEPENDS mpdgram_api mpdgram_process OpenSSL::Crypto)
 target_link_options(steady_state_test PRIVATE LINKER:--wrap=_Znwm,--wrap=pthread_mutex_lock)
 

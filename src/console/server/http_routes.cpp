@@ -46,8 +46,8 @@ Result<std::string> parse_origin(std::string_view text) {
 }
 
 HttpResponse route_request(const HttpRequest& request, const Site& site) {
-  if (request.method != "GET") {
-    return {HttpStatus::method_not_allowed, "The console answers only GET.\n"};
+  if (request.method != "GET" && request.method != "HEAD") {
+    return {HttpStatus::method_not_allowed, "The console answers only GET and HEAD.\n"};
   }
   const std::string_view path = request.target.substr(0, request.target.find('?'));
   if (path == "/socket" && request.is_upgrade) {

@@ -12,7 +12,8 @@
 namespace mpdgram::console {
 
 /// Of every response, with Site::security_policy.
-inline constexpr std::array<std::pair<const char*, const char*>, 3> kResponseHeaders{{
+inline constexpr std::array<std::pair<const char*, const char*>, 4> kResponseHeaders{{
+    {"Allow", "GET, HEAD"},
     {"X-Content-Type-Options", "nosniff"},
     {"Referrer-Policy", "no-referrer"},
     {"Cache-Control", "no-cache"},
@@ -38,6 +39,7 @@ enum class HttpStatus : std::uint16_t {
   forbidden = 403,
   not_found = 404,
   method_not_allowed = 405,
+  header_too_large = 431,
 };
 
 struct HttpResponse {

@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>  // Boost 1.74 omits it.
 
+#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -18,6 +19,7 @@
 
 #include "base/error.h"
 #include "base/rate_limiter.h"
+#include "console/server/movable_executor.h"
 #include "runtime/io/background_thread.h"
 #include "runtime/io/clock.h"
 #include "runtime/io/file_descriptor.h"
@@ -90,12 +92,14 @@ class StrangerTable {
   /// Returns null at a limit.
   [[nodiscard]] Entry add_entry(SocketAddress address) {
     address.port = 0;
-    const std::scoped_lock lock{mutex_};
+    std::unique_lock lock{mutex_};
     if (addresses_.size() >= WebServer::kMaxStrangerCount ||
         addresses_.count(address) >= WebServer::kMaxStrangerCountPerAddress) {
       return nullptr;
     }
-    return {this, [position = addresses_.insert(address)](StrangerTable* table) {
+    const auto position = addresses_.insert(address);
+    lock.unlock();  // A failed allocation calls the deleter.
+    return {this, [position](StrangerTable* table) {
               const std::scoped_lock erase_lock{table->mutex_};
               table->addresses_.erase(position);
             }};
@@ -119,13 +123,17 @@ template <typename Stream>
 class Connection final : public WebSocket, public std::enable_shared_from_this<Connection<Stream>> {
  public:
   Connection(const ServerContext& server, const SocketAddress& remote_address,
-             StrangerTable::Entry stranger_entry, auto&&... stream_arguments)
+             StrangerTable::Entry stranger_entry, const MovableExecutor& inner_executor,
+             auto&&... stream_arguments)
       : server_(server),
         remote_address_(remote_address),
         stranger_entry_(std::move(stranger_entry)),
+        inner_executor_(inner_executor),
         stream_(std::forward<decltype(stream_arguments)>(stream_arguments)...),
         executor_(stream_.get_executor()),
-        timer_(executor_) {}
+        timer_(executor_) {
+    parser_.header_limit(WebServer::kMaxRequestSize);
+  }
 
   void start() {
     post_task([this] {
@@ -145,14 +153,10 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
   }
 
   void mark_authorized(std::size_t max_message_size) override {
-    // Inside a handler this runs at once, and so before the next read.
-    asio::dispatch(executor_, [this, self = this->shared_from_this(), max_message_size] {
-      if (!is_closing_) {
-        timer_.expires_at(asio::steady_timer::time_point::max());
-        stranger_entry_.reset();
-        stream_.read_message_max(max_message_size);
-      }
-    });
+    timer_.expires_at(asio::steady_timer::time_point::max());
+    stranger_entry_.reset();
+    stream_.read_message_max(max_message_size);
+    inner_executor_.move_to_owner();
   }
 
   void close(std::vector<std::byte> last_message) override {
@@ -194,17 +198,32 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
 
   void read_request() {
     http::async_read(stream_.next_layer(), buffer_, parser_,
-                     continue_with(&Connection::answer_request));
+                     [self = this->shared_from_this()](error_code error, std::size_t /*size*/) {
+                       if (error == http::error::header_limit) {
+                         self->write_response(
+                             {HttpStatus::header_too_large,
+                              "The request's header is too large. Delete this site's cookies.\n"},
+                             &Connection::discard_input);
+                       } else {
+                         self->continue_with (&Connection::answer_request)(error);
+                       }
+                     });
+  }
+
+  /// Closing the socket with unread input would reset the connection, and discard the response.
+  void discard_input() {
+    stream_.next_layer().async_read_some(buffer_.prepare(WebServer::kMaxStrangerMessageSize),
+                                         continue_with(&Connection::discard_input));
   }
 
   void answer_request() {
     const auto& request = parser_.get();
     const auto to_view = [](auto text) { return std::string_view{text.data(), text.size()}; };
-    const auto [status, body, content_type] = route_request(
+    const HttpResponse response = route_request(
         {to_view(request.method_string()), to_view(request.target()),
          to_view(request[http::field::origin]), beast::websocket::is_upgrade(request)},
         server_.config.site);
-    if (status == HttpStatus::switching_protocols) {
+    if (response.status == HttpStatus::switching_protocols) {
       stream_.binary(true);
       stream_.auto_fragment(false);
       stream_.read_message_max(WebServer::kMaxStrangerMessageSize);
@@ -212,6 +231,11 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
       stream_.async_accept(request, continue_with(&Connection::open_handler));
       return;
     }
+    write_response(response, &Connection::finish);
+  }
+
+  void write_response(const HttpResponse& response, void (Connection::*next_step)()) {
+    const auto [status, body, content_type] = response;
     response_.result(static_cast<unsigned>(status));
     response_.set(http::field::content_type, content_type);
     response_.set("Content-Security-Policy", server_.config.site.security_policy);
@@ -219,9 +243,9 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
       response_.set(name, value);
     }
     response_.keep_alive(false);
-    response_.body() = body;
-    response_.prepare_payload();
-    http::async_write(stream_.next_layer(), response_, continue_with(&Connection::finish));
+    response_.content_length(body.size());
+    response_.body() = parser_.get().method() == http::verb::head ? std::string_view{} : body;
+    http::async_write(stream_.next_layer(), response_, continue_with(next_step));
   }
 
   void count_control_frame() {
@@ -294,11 +318,12 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
   const ServerContext& server_;
   SocketAddress remote_address_;
   StrangerTable::Entry stranger_entry_;
+  MovableExecutor inner_executor_;  ///< Of the strand `executor_`.
   beast::websocket::stream<Stream, /*deflateSupported=*/false> stream_;
   const Socket::executor_type executor_;
   asio::steady_timer timer_;
   beast::flat_buffer buffer_;
-  http::request_parser<http::empty_body> parser_;  ///< It accepts 8 KiB.
+  http::request_parser<http::empty_body> parser_;
   http::response<http::string_body> response_;
   std::unique_ptr<SocketHandler> handler_;
   std::deque<std::vector<std::byte>> messages_;  ///< The first is being written.
@@ -341,10 +366,15 @@ class BeastServer final : public WebServer {
     while (threads_.size() < thread_count) {
       threads_.push_back(io::start_background_thread([this] { context_.run(); }));
     }
+    threads_.push_back(io::start_background_thread([this] {
+      const auto work_guard = asio::make_work_guard(stranger_context_);
+      stranger_context_.run();
+    }));
   }
 
   void stop_threads() override {
     context_.stop();
+    stranger_context_.stop();
     threads_.clear();
   }
 
@@ -359,18 +389,19 @@ class BeastServer final : public WebServer {
 
  private:
   void accept_connection() {
+    const MovableExecutor executor{stranger_context_, context_};
     acceptor_.async_accept(
-        Socket::executor_type{asio::make_strand(context_)}, remote_endpoint_,
-        [this](error_code error, Socket socket) {
+        Socket::executor_type{asio::make_strand(executor)}, remote_endpoint_,
+        [this, executor](error_code error, Socket socket) {
           if (!error) {
-            start_connection(std::move(socket));
+            start_connection(std::move(socket), executor);
           }
           accept_timer_.expires_after(kAcceptInterval);
           accept_timer_.async_wait([this](error_code /*error*/) { accept_connection(); });
         });
   }
 
-  void start_connection(Socket socket) {
+  void start_connection(Socket socket, const MovableExecutor& executor) {
     const SocketAddress address = io::read_socket_address(*remote_endpoint_.data());
     StrangerTable::Entry entry = server_.strangers.add_entry(address);
     if (!entry) {
@@ -379,11 +410,12 @@ class BeastServer final : public WebServer {
     const std::scoped_lock lock{mutex_};
     if (tls_context_) {
       // The stream holds a reference count of OpenSSL's context, so a reload does not affect it.
-      std::make_shared<Connection<TlsSocket>>(server_, address, std::move(entry), std::move(socket),
-                                              *tls_context_)
+      std::make_shared<Connection<TlsSocket>>(server_, address, std::move(entry), executor,
+                                              std::move(socket), *tls_context_)
           ->start();
     } else {
-      std::make_shared<Connection<Socket>>(server_, address, std::move(entry), std::move(socket))
+      std::make_shared<Connection<Socket>>(server_, address, std::move(entry), executor,
+                                           std::move(socket))
           ->start();
     }
   }
@@ -392,6 +424,8 @@ class BeastServer final : public WebServer {
   std::mutex mutex_;  ///< Guards `tls_context_`.
   TlsContext tls_context_;
   asio::io_context context_;
+  /// Follows `context_`, because its pending handlers own sockets of that.
+  asio::io_context stranger_context_;
   asio::ip::tcp::acceptor acceptor_{context_};
   asio::ip::tcp::endpoint remote_endpoint_;
   asio::steady_timer accept_timer_{context_};

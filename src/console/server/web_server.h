@@ -1,6 +1,7 @@
 #pragma once
 
 // HTTP, TLS and WebSocket, on threads of their own, so that no stranger reaches a packet thread.
+// All strangers share one further thread, so that their handshakes delay no page's message.
 // Only web_server.cpp includes Boost.Beast, which is slow to compile.
 
 #include <filesystem>
@@ -15,7 +16,7 @@
 
 namespace mpdgram::console {
 
-/// Thread-safe. After the connection's end, the calls do nothing.
+/// Thread-safe, except for mark_authorized. After the connection's end, the calls do nothing.
 class WebSocket {
  public:
   virtual ~WebSocket() = default;
@@ -23,7 +24,7 @@ class WebSocket {
   /// SocketHandler::handle_written follows once the kernel has the message. That keeps at most
   /// 16 KiB unsent.
   virtual void write_message(std::vector<std::byte> message) = 0;
-  /// Ends the timeout and the size limit of a stranger's connection.
+  /// Ends the limits of a stranger's connection. Only SocketHandler::handle_message may call it.
   virtual void mark_authorized(std::size_t max_message_size) = 0;
   /// Writes `last_message` if the socket takes it within a second, and ends the connection.
   virtual void close(std::vector<std::byte> last_message) = 0;
@@ -55,6 +56,8 @@ class WebServer {
  public:
   // The limits of a stranger, which every connection is until mark_authorized.
   static constexpr std::chrono::seconds kStrangerTimeout{10};
+  /// Of a request's header. Authenticating proxies set cookies of many KiB.
+  static constexpr std::uint32_t kMaxRequestSize = 60 * 1024;
   static constexpr std::size_t kMaxStrangerMessageSize = 4096;
   static constexpr std::size_t kMaxStrangerCount = 1024;
   static constexpr std::size_t kMaxStrangerCountPerAddress = 256;
@@ -75,6 +78,7 @@ class WebServer {
 };
 
 [[nodiscard]] Result<void> check_tls_files(const TlsFiles& files);
+/// `thread_count` threads serve the authorized connections.
 [[nodiscard]] Result<std::unique_ptr<WebServer>> start_web_server(
     const ServerConfig& config, std::size_t thread_count, WebServer::HandlerFactory make_handler);
 
