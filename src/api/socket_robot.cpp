@@ -8,6 +8,7 @@
 #include "runtime/driver/path_binder.h"
 #include "runtime/driver/socket_driver.h"
 #include "runtime/driver/system_random_source.h"
+#include "runtime/io/background_thread.h"
 #include "runtime/log/diagnostics.h"
 #include "runtime/log/epoch_store.h"
 #include "runtime/paths/path_monitor.h"
@@ -25,12 +26,14 @@ class RobotDriver final : public driver::SocketDriver {
   RobotDriver(std::unique_ptr<RandomSource> random, robot::InitiatorCore& core,
               std::unique_ptr<endpoint::EndpointCore> core_owner, driver::DriverResources resources,
               const driver::DriverOptions& options, std::optional<log::EpochStore> epoch_store,
-              std::shared_ptr<driver::GatewayStore> gateway_store, bool is_operator)
+              std::shared_ptr<driver::GatewayStore> gateway_store,
+              std::optional<StationEmbedding> embedding, bool is_operator)
       : driver::SocketDriver(std::move(random), std::move(core_owner), std::move(resources),
                              options),
         core_(core),
         epoch_store_(std::move(epoch_store)),
         gateway_store_(std::move(gateway_store)),
+        embedding_(std::move(embedding)),
         registry_(core),
         binder_(core, get_sockets(), registry_, options.dscp, is_operator) {}
 
@@ -80,10 +83,14 @@ class RobotDriver final : public driver::SocketDriver {
     if (const auto paths = paths::find_static_paths(selectors)) {
       return binder_.update_paths(get_time(), *paths);
     }
-    return paths::PathMonitor::start(std::move(selectors), state_directory_)
-        .and_then([this](std::unique_ptr<paths::PathMonitor> monitor) {
+    return paths::PathMonitor::start(std::move(selectors), state_directory_,
+                                     embedding_ ? embedding_->addresses : nullptr)
+        .and_then([this](std::shared_ptr<paths::PathMonitor> monitor) {
           return add_extra_descriptor(monitor->get_descriptor()).map([&] {
             monitor_ = std::move(monitor);
+            if (embedding_) {
+              embedding_->blocking_objects->push_back(monitor_);
+            }
           });
         })
         .and_then([this] { return apply_monitored_paths(get_time()); });
@@ -120,13 +127,14 @@ class RobotDriver final : public driver::SocketDriver {
   robot::InitiatorCore& core_;
   std::optional<log::EpochStore> epoch_store_;  ///< Empty for a key that ends with the endpoint.
   std::shared_ptr<driver::GatewayStore> gateway_store_;
+  std::optional<StationEmbedding> embedding_;
   std::vector<GatewayAddress> gateways_;  ///< Indexed by PeerId.
   std::vector<paths::PathSelector> configured_selectors_;
   TimePoint selector_retry_time_ = kNever;
   std::filesystem::path state_directory_;
   paths::PathRegistry registry_;
   driver::PathBinder binder_;
-  std::unique_ptr<paths::PathMonitor> monitor_;
+  std::shared_ptr<paths::PathMonitor> monitor_;
 };
 
 /// A robot rarely has more packets at once, and small batches keep its memory low.
@@ -161,13 +169,12 @@ robot::RobotCoreConfig make_core_config(const RobotConfig& config,
 }
 
 /// Returns the result of `make_adapter` for the core of `make_core` and its running driver.
-/// `operator_run` is null for a robot. `gateway_store` is null unless the station is ephemeral.
+/// `operator_run` is null for a robot.
 template <typename Interface>
-Result<std::unique_ptr<Interface>> open_initiator(
-    const RobotConfig& config, const io::Clock& clock,
-    const std::shared_ptr<log::Run>& operator_run,
-    std::shared_ptr<driver::GatewayStore> gateway_store, const auto& make_core,
-    const auto& make_adapter) {
+Result<std::unique_ptr<Interface>> open_initiator(const RobotConfig& config, const io::Clock& clock,
+                                                  const std::shared_ptr<log::Run>& operator_run,
+                                                  const std::optional<StationEmbedding>& embedding,
+                                                  const auto& make_core, const auto& make_adapter) {
   if (const auto valid =
           check_all(driver::check_openssl_algorithms(), validate_endpoint_config(config));
       !valid) {
@@ -191,7 +198,12 @@ Result<std::unique_ptr<Interface>> open_initiator(
     return tl::unexpected{resources.error()};
   }
   std::optional<log::EpochStore> epoch_store;
-  if (!gateway_store) {
+  std::shared_ptr<driver::GatewayStore> gateway_store;
+  if (embedding) {
+    gateway_store = embedding->gateways;
+    embedding->blocking_objects->push_back(operator_run);
+    embedding->blocking_objects->push_back(resources->log_writer);
+  } else {
     auto store = driver::GatewayStore::open(config, operator_run != nullptr);
     if (!store) {
       return tl::unexpected{store.error()};
@@ -210,7 +222,7 @@ Result<std::unique_ptr<Interface>> open_initiator(
       clock, kBatchCapacity, config.policy.stated_clock_error.has_value(), config.policy.dscp};
   auto driver = std::make_unique<RobotDriver>(
       std::move(random), core, std::move(*core_owner), std::move(*resources), options,
-      std::move(epoch_store), std::move(gateway_store), operator_run != nullptr);
+      std::move(epoch_store), std::move(gateway_store), embedding, operator_run != nullptr);
   return driver->start_paths(std::move(*selectors), config.state_directory).map([&] {
     driver->process();
     return make_adapter(core, std::move(driver));
@@ -222,7 +234,7 @@ Result<std::unique_ptr<Interface>> open_initiator(
 Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& config,
                                                          const io::Clock& clock) {
   return open_initiator<InternalRobot>(
-      config, clock, nullptr, nullptr, robot::make_robot_core,
+      config, clock, nullptr, std::nullopt, robot::make_robot_core,
       [](robot::RobotCore& core, std::unique_ptr<RobotDriver> driver) {
         paths::PathRegistry& registry = driver->get_registry();
         return make_robot_adapter(core, registry, std::move(driver));
@@ -231,7 +243,7 @@ Result<std::unique_ptr<InternalRobot>> open_socket_robot(const RobotConfig& conf
 
 Result<std::unique_ptr<InternalStation>> open_socket_station(
     const RobotConfig& config, const io::Clock& clock,
-    std::shared_ptr<driver::GatewayStore> shared_gateways, Payload credential) {
+    const std::optional<StationEmbedding>& embedding, Payload credential) {
   const auto make_core = [credential](TimePoint now, robot::RobotCoreConfig core_config,
                                       RandomSource& random) {
     core_config.credential.assign(credential.begin(), credential.end());
@@ -240,14 +252,15 @@ Result<std::unique_ptr<InternalStation>> open_socket_station(
   const auto run = std::make_shared<log::Run>(config.state_directory,
                                               std::vector{derive_public_key(config.private_key)},
                                               /*is_operator=*/true);
-  return open_initiator<InternalStation>(config, clock, run, std::move(shared_gateways), make_core,
+  return open_initiator<InternalStation>(config, clock, run, embedding, make_core,
                                          make_station_adapter);
 }
 
 }  // namespace api
 
 Result<std::unique_ptr<Robot>> open_robot(const RobotConfig& config) {
-  return api::open_socket_robot(api::resolve_state_directory(config), io::Clock{});
+  return io::catch_exhaustion(
+      [&] { return api::open_socket_robot(api::resolve_state_directory(config), io::Clock{}); });
 }
 
 }  // namespace mpdgram

@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kPendingSubject = "pending";
 constexpr std::string_view kFinalSubject = "final";
 constexpr std::string_view kRelayedSubject = "relayed";
+constexpr std::string_view kUnreportedSubject = "unreported";
 
 std::string_view get_settlement_subject(RangeKind kind) {
   if (kind == RangeKind::forwarded) {
@@ -93,6 +94,17 @@ std::optional<PendingCommands> decode_pending_commands(const EventRecord& record
   if (const auto numbers = decode_numbers<3>(record, is_final ? kFinalSubject : kPendingSubject)) {
     const auto [takeover_start, epoch, first_sequence] = *numbers;
     return PendingCommands{takeover_start, epoch, first_sequence, record.count, is_final};
+  }
+  return std::nullopt;
+}
+
+EventRecord encode_unreported_commands(const UnreportedCommands& commands) {
+  return encode_numbers(kUnreportedSubject, 0, commands.key_prefix, commands.first_logged_id);
+}
+
+std::optional<UnreportedCommands> decode_unreported_commands(const EventRecord& record) {
+  if (const auto numbers = decode_numbers<2>(record, kUnreportedSubject)) {
+    return UnreportedCommands{numbers->front(), numbers->back()};
   }
   return std::nullopt;
 }

@@ -32,6 +32,13 @@ struct PendingCommands {
   friend bool operator==(const PendingCommands&, const PendingCommands&) = default;
 };
 
+/// The commands of a console's page from the first one whose outcome it may not have got. If the
+/// connection ends, the page reports these and all later ones as `unknown`.
+struct UnreportedCommands {
+  std::uint64_t key_prefix = 0;  ///< Of the page's operator.
+  SendId first_logged_id = 0;    ///< As in a `sent` record.
+};
+
 /// Commands that a robot has delivered or forwarded, or never will.
 struct SettledCommands {
   RangeKind kind = RangeKind::gap;  ///< Or `delivered`, or `forwarded`.
@@ -63,6 +70,9 @@ struct RelayedRange {
 [[nodiscard]] std::optional<CommandRange> decode_command_range(const EventRecord& record);
 [[nodiscard]] EventRecord encode_pending_commands(const PendingCommands& commands);
 [[nodiscard]] std::optional<PendingCommands> decode_pending_commands(const EventRecord& record);
+[[nodiscard]] EventRecord encode_unreported_commands(const UnreportedCommands& commands);
+[[nodiscard]] std::optional<UnreportedCommands> decode_unreported_commands(
+    const EventRecord& record);
 [[nodiscard]] EventRecord encode_settled_commands(const SettledCommands& commands);
 [[nodiscard]] std::optional<SettledCommands> decode_settled_commands(const EventRecord& record);
 

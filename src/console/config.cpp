@@ -114,7 +114,7 @@ daemon::SettingSpecs list_settings(ConsoleConfig& config) {
       {"max_pages", optional, store_integer(config.max_page_count, 1, 10'000), "N",
        "Further pages are refused as \"full\" (default: 256)"},
       {"workers", optional, store_integer(config.worker_count, 1, 64), "N",
-       "The number of packet threads (default: one per core, at most 8)"}};
+       "The most threads that the pages' packets use (default: one per core, at most 8)"}};
   for (daemon::SettingSpec& spec : daemon::list_settings(config.station)) {
     if (std::ranges::count(kStationSettings, spec.name) > 0) {
       spec.occurrence = spec.name == "state_dir" ? required : spec.occurrence;

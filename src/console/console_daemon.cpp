@@ -9,6 +9,7 @@
 #include "daemon/services/supervisor.h"
 #include "runtime/io/background_thread.h"
 #include "runtime/log/state_lock.h"
+#include "runtime/paths/verified_addresses.h"
 
 namespace mpdgram::console {
 namespace {
@@ -88,29 +89,26 @@ class ConsoleDaemon final : public PageRegistry {
   }
 
  private:
-  void post_to_services(const std::function<void(ConsoleService&)>& task) {
-    for (std::size_t index = 0; index < services_.size(); ++index) {
-      supervisor_.get_worker(index).post_task(
-          [service = services_[index], task] { task(*service); });
-    }
+  /// Applies to each message that a worker reads afterwards.
+  void set_rules(std::vector<std::string> robot_names) {
+    auto rules = std::make_shared<const AccessRules>(
+        AccessRules{issuers_.make_verifier(), std::move(robot_names)});
+    const std::scoped_lock lock{mutex_};
+    rules_.swap(rules);
   }
 
   void add_service(const driver::GatewayStore& gateways) {
     daemon::Worker& worker = supervisor_.get_worker(services_.size());
     auto service = std::make_unique<ConsoleService>(
-        PageContext{config_, gateways.make_replica(), rules_}, worker.get_poller());
+        PageContext{config_, gateways.make_replica(), addresses_, *this}, worker.get_poller());
     services_.push_back(service.get());
     worker.set_service(std::move(service));
   }
 
   daemon::FileErrors maintain_files(bool is_requested) {
-    const auto robots = robots_.poll_peers(is_requested);
-    if (issuers_.poll_file(is_requested) || robots) {
-      const auto rules = std::make_shared<const AccessRules>(AccessRules{
-          issuers_.make_verifier(), robots ? list_names(*robots) : get_rules()->robot_names});
-      post_to_services([rules](ConsoleService& service) { service.set_rules(rules); });
-      const std::scoped_lock lock{mutex_};
-      rules_ = rules;
+    issuers_.poll_file(is_requested, [this] { set_rules(get_rules()->robot_names); });
+    if (const auto robots = robots_.poll_peers(is_requested)) {
+      set_rules(list_names(*robots));
     }
     if (is_requested) {
       const auto result = server_->reload_certificate();
@@ -133,6 +131,8 @@ class ConsoleDaemon final : public PageRegistry {
   std::string certificate_error_;
   std::mutex mutex_;  ///< Guards `rules_`.
   std::shared_ptr<const AccessRules> rules_;
+  std::shared_ptr<paths::VerifiedAddresses> addresses_ =
+      std::make_shared<paths::VerifiedAddresses>(config_.station.endpoint.state_directory);
   PageSlots slots_;
   std::unique_ptr<WebServer> server_;
   daemon::Supervisor supervisor_;

@@ -14,27 +14,33 @@ class ConsoleService final : public daemon::Service {
   ConsoleService(PageContext context, io::Poller& poller);
 
   void add_page(const AdmittedPage& admission);
-  void set_rules(std::shared_ptr<const AccessRules> rules) { context_.rules = std::move(rules); }
 
-  void handle_readable(std::uint64_t token) override { pages_.at(token)->handle_readable(); }
+  void handle_readable(std::uint64_t token) override { pages_.at(token).page->handle_readable(); }
   void handle_tick(TimePoint now) override;
   [[nodiscard]] std::optional<daemon::Snapshot> poll_snapshot(TimePoint now) override;
   void close() override;
   [[nodiscard]] bool is_closed() const override { return is_stopping_ && pages_.empty(); }
 
  private:
-  void destroy_closed_pages(const std::stop_token& stop_token);
+  struct OpenPage {
+    std::shared_ptr<PageFiles> files;
+    std::unique_ptr<Page> page;
+  };
+
+  /// `files` must be the last reference.
+  void close_files(std::shared_ptr<PageFiles> files);
+  void destroy_closed_files(const std::stop_token& stop_token);
 
   PageContext context_;
   io::Poller& poller_;
-  std::map<std::uint64_t, std::unique_ptr<Page>> pages_;  ///< By their tokens.
+  std::map<std::uint64_t, OpenPage> pages_;  ///< By their tokens.
   std::uint64_t next_token_ = 0;
   daemon::Snapshot closed_totals_;
   bool is_stopping_ = false;
 
-  std::mutex mutex_;  ///< Guards `closed_pages_`.
+  std::mutex mutex_;  ///< Guards `closed_files_`.
   std::condition_variable_any page_closed_;
-  std::vector<std::unique_ptr<Page>> closed_pages_;
+  std::vector<std::shared_ptr<PageFiles>> closed_files_;
   std::jthread destroyer_;  ///< It keeps the disk from stalling the worker.
 };
 

@@ -36,27 +36,30 @@ void diagnose_gateways(TimePoint now, const daemon::Snapshot& source, daemon::Pa
 
 }  // namespace
 
-Result<std::unique_ptr<Page>> Page::open(const PageContext& context,
-                                         const AdmittedPage& admission) {
+Result<std::unique_ptr<Page>> Page::open(const PageContext& context, const AdmittedPage& admission,
+                                         const std::shared_ptr<PageFiles>& files) {
   if (!io::can_map_memory(kMemoryReserve)) {
     return make_error("the console is near its limit of memory");
   }
-  return io::catch_exhaustion([&] { return open_operator(context, admission); });
+  return io::catch_exhaustion([&] { return open_operator(context, admission, files); });
 }
 
 Result<std::unique_ptr<Page>> Page::open_operator(const PageContext& context,
-                                                  const AdmittedPage& admission) {
+                                                  const AdmittedPage& admission,
+                                                  const std::shared_ptr<PageFiles>& files) {
   daemon::OperatorServiceConfig config = context.config.station;
   config.endpoint.private_key = admission.operator_key;
   config.endpoint.state_directory = admission.slot->state_directory;
   config.credential = admission.authorization.credential;
   return io::Poller::open().and_then([&](io::Poller poller) {
     auto page = std::make_unique<Page>(admission, std::move(poller));
-    return daemon::open_embedded_operator(config, context.gateways, page->poller_)
+    return daemon::open_embedded_operator(
+               config, {context.gateways, context.addresses, {files, &files->blocking_objects}},
+               page->poller_)
         .and_then([&](std::unique_ptr<daemon::EmbeddedOperator> service) {
           service->get_station().skip_epochs(admission.authorization.latest_epoch);
           page->service_ = std::move(service);
-          return PagePort::add_to_operator(*page->service_, page->admission_, context.rules);
+          return PagePort::add_to_operator(*page->service_, page->admission_, context.registry);
         })
         .map([&](PagePort* port) {
           page->port_ = port;
@@ -77,7 +80,7 @@ void Page::handle_readable() {
 }
 
 void Page::handle_tick(TimePoint now) {
-  port_->get_session().handle_tick();
+  port_->handle_tick();
   service_->handle_tick(now);
 }
 

@@ -10,16 +10,23 @@ namespace mpdgram::console {
 struct PageContext {
   const ConsoleConfig& config;
   std::shared_ptr<driver::GatewayStore> gateways;
-  std::shared_ptr<const AccessRules> rules;
+  std::shared_ptr<paths::VerifiedAddresses> addresses;
+  PageRegistry& registry;
 };
 
-/// An admitted page and its operator. The destructor waits for the disk, and may run on any thread
-/// once is_closed is true.
+/// What outlasts a Page, because its destruction waits for the disk. That may run on any thread.
+struct PageFiles {
+  std::shared_ptr<void> directory_lock;                 ///< First, so that it is released last.
+  std::vector<std::shared_ptr<void>> blocking_objects;  ///< See api::StationEmbedding.
+};
+
+/// An admitted page and its operator. It belongs to its worker, which must also destroy it.
 class Page {
  public:
   /// `context` must outlive the page.
   [[nodiscard]] static Result<std::unique_ptr<Page>> open(const PageContext& context,
-                                                          const AdmittedPage& admission);
+                                                          const AdmittedPage& admission,
+                                                          const std::shared_ptr<PageFiles>& files);
   Page(AdmittedPage admission, io::Poller poller)
       : admission_(std::move(admission)), poller_(std::move(poller)) {}
 
@@ -33,8 +40,9 @@ class Page {
   void add_to_snapshot(TimePoint now, daemon::Snapshot& snapshot);
 
  private:
-  [[nodiscard]] static Result<std::unique_ptr<Page>> open_operator(const PageContext& context,
-                                                                   const AdmittedPage& admission);
+  [[nodiscard]] static Result<std::unique_ptr<Page>> open_operator(
+      const PageContext& context, const AdmittedPage& admission,
+      const std::shared_ptr<PageFiles>& files);
 
   AdmittedPage admission_;
   io::Poller poller_;

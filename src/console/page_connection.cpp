@@ -6,8 +6,9 @@
 namespace mpdgram::console {
 namespace {
 
-/// More than the burst that a session accepts.
+// Twice the burst that a session accepts.
 constexpr std::size_t kMaxWaitingMessageCount = 8192;
+constexpr std::size_t kMaxWaitingBytes = std::size_t{8} << 20U;
 
 class PageConnection final : public SocketHandler {
  public:
@@ -25,11 +26,8 @@ class PageConnection final : public SocketHandler {
                             to_string(address_), result.error().message);
         socket_.lock()->close(encode_record(result.error()));
       }
-    } else if (events_ && !events_->post_message(Bytes{message.begin(), message.end()},
-                                                 kMaxWaitingMessageCount)) {
-      std::exchange(events_, nullptr)
-          ->post_message(CloseNotice{CloseCode::limit_exceeded,
-                                     "the page sends faster than the console reads"});
+    } else if (events_) {
+      pass_message(message);
     }
   }
 
@@ -39,6 +37,16 @@ class PageConnection final : public SocketHandler {
   }
 
  private:
+  void pass_message(Payload message) {
+    *waiting_bytes_ += message.size();
+    if (*waiting_bytes_ > kMaxWaitingBytes ||
+        !events_->post_message(Bytes{message.begin(), message.end()}, kMaxWaitingMessageCount)) {
+      std::exchange(events_, nullptr)
+          ->post_message(CloseNotice{CloseCode::limit_exceeded,
+                                     "the page sends faster than the console reads"});
+    }
+  }
+
   void post_event(const SocketEvent& event) {
     if (events_) {
       events_->post_message(event);
@@ -58,8 +66,8 @@ class PageConnection final : public SocketHandler {
     }
     events_ = std::move(*events);
     socket_.lock()->mark_authorized(kMaxPageMessageSize);
-    registry_.start_page(
-        {key, std::move(*authorization), address_, std::move(*slot), socket_, events_});
+    registry_.start_page({key, std::move(*authorization), address_, std::move(*slot), socket_,
+                          events_, waiting_bytes_});
     return {};
   }
 
@@ -68,6 +76,8 @@ class PageConnection final : public SocketHandler {
   SocketAddress address_;
   std::optional<PrivateKey> operator_key_ = generate_private_key();  ///< Until the first message.
   std::shared_ptr<daemon::Mailbox<SocketEvent>> events_;             ///< Null unless admitted.
+  std::shared_ptr<std::atomic<std::size_t>> waiting_bytes_ =
+      std::make_shared<std::atomic<std::size_t>>(0);
 };
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 // A page's WebSocket on the server's threads: its authorization, and then its way to a worker.
 
+#include <atomic>
+
 #include "console/page_slots.h"
 #include "console/server/web_server.h"
 #include "console/session/authorization.h"
@@ -20,6 +22,8 @@ struct AdmittedPage {
   std::shared_ptr<const PageSlot> slot;
   std::weak_ptr<WebSocket> socket;
   std::shared_ptr<daemon::Mailbox<SocketEvent>> events;
+  /// Of the messages in `events`. Their reader subtracts them.
+  std::shared_ptr<std::atomic<std::size_t>> waiting_bytes;
 
   /// Logs `notice`, and sends it to the page.
   void close_socket(const CloseNotice& notice) const;

@@ -11,9 +11,8 @@ constexpr std::uint64_t kSessionTimerToken = 1;
 
 }  // namespace
 
-Result<PagePort*> PagePort::add_to_operator(daemon::EmbeddedOperator& service,
-                                            const AdmittedPage& page,
-                                            const std::shared_ptr<const AccessRules>& rules) {
+Result<PagePort*> PagePort::add_to_operator(daemon::EmbeddedOperator& service, AdmittedPage& page,
+                                            PageRegistry& registry) {
   auto poller = io::Poller::open();
   auto timer = io::Timer::open();
   return check_all(poller, timer)
@@ -22,19 +21,18 @@ Result<PagePort*> PagePort::add_to_operator(daemon::EmbeddedOperator& service,
                          poller->add_descriptor(timer->get_descriptor(), kSessionTimerToken));
       })
       .and_then([&] {
-        auto port =
-            std::make_unique<PagePort>(service, page, rules, std::move(*poller), std::move(*timer));
+        auto port = std::make_unique<PagePort>(service, page, registry, std::move(*poller),
+                                               std::move(*timer));
         PagePort* const result = port.get();
         return service.get_ports().add_port(std::move(port)).map([result] { return result; });
       });
 }
 
-PagePort::PagePort(daemon::EmbeddedOperator& service, const AdmittedPage& page,
-                   const std::shared_ptr<const AccessRules>& rules, io::Poller poller,
-                   io::Timer timer)
+PagePort::PagePort(daemon::EmbeddedOperator& service, AdmittedPage& page, PageRegistry& registry,
+                   io::Poller poller, io::Timer timer)
     : service_(service),
       page_(page),
-      rules_(rules),
+      registry_(registry),
       poller_(std::move(poller)),
       timer_(std::move(timer)),
       session_(*this, service.get_ports().get_counters(daemon::kOnlyPeer),
@@ -42,10 +40,17 @@ PagePort::PagePort(daemon::EmbeddedOperator& service, const AdmittedPage& page,
 
 TimePoint PagePort::get_time() const { return io::read_host_time(); }
 
+void PagePort::handle_tick() {
+  rules_ = registry_.get_rules();
+  session_.handle_tick();
+}
+
 void PagePort::handle_readable() {
   const std::span<const SocketEvent> events = page_.events->take_messages();
+  rules_ = registry_.get_rules();
   for (const SocketEvent& event : events) {
     if (const auto* const message = std::get_if<Bytes>(&event)) {
+      *page_.waiting_bytes -= message->size();
       session_.handle_message(*message);
     } else if (const auto* const notice = std::get_if<CloseNotice>(&event)) {
       session_.close(*notice);
@@ -65,6 +70,7 @@ void PagePort::flush() {
   session_.flush();
   if (const auto& notice = session_.get_close_notice();
       notice && !std::exchange(is_closed_, true)) {
+    page_.slot.reset();
     page_.close_socket(*notice);
     service_.close();
   }

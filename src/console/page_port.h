@@ -9,15 +9,15 @@ namespace mpdgram::console {
 /// Runs a PageSession as the only application port of its operator.
 class PagePort final : public daemon::ApplicationPort, private PageHost {
  public:
-  /// Adds a port to `service`, which owns it. The other arguments must outlive that. The caller may
-  /// replace the content of `rules`.
-  [[nodiscard]] static Result<PagePort*> add_to_operator(
-      daemon::EmbeddedOperator& service, const AdmittedPage& page,
-      const std::shared_ptr<const AccessRules>& rules);
-  PagePort(daemon::EmbeddedOperator& service, const AdmittedPage& page,
-           const std::shared_ptr<const AccessRules>& rules, io::Poller poller, io::Timer timer);
+  /// Adds a port to `service`, which owns it. The other arguments must outlive that.
+  [[nodiscard]] static Result<PagePort*> add_to_operator(daemon::EmbeddedOperator& service,
+                                                         AdmittedPage& page,
+                                                         PageRegistry& registry);
+  PagePort(daemon::EmbeddedOperator& service, AdmittedPage& page, PageRegistry& registry,
+           io::Poller poller, io::Timer timer);
 
   [[nodiscard]] PageSession& get_session() { return session_; }
+  void handle_tick();
 
   [[nodiscard]] int get_descriptor() const override { return poller_.get_descriptor(); }
   void handle_readable() override;
@@ -34,7 +34,7 @@ class PagePort final : public daemon::ApplicationPort, private PageHost {
   void handle_event(const Event& event, std::string_view peer_name) override {
     session_.handle_event(event, peer_name);
   }
-  /// Also closes the socket and the operator once the session has ended.
+  /// Also closes the socket and the operator, and releases the slot, once the session has ended.
   void flush() override;
   void remove_peer(PeerId /*peer*/) override {}
 
@@ -56,10 +56,12 @@ class PagePort final : public daemon::ApplicationPort, private PageHost {
   void renew_credential(const grant::Credential& credential) override {
     service_.get_station().renew_credential(credential);
   }
+  void record_event(const EventRecord& record) override { service_.record_event(record); }
 
   daemon::EmbeddedOperator& service_;
-  const AdmittedPage& page_;
-  const std::shared_ptr<const AccessRules>& rules_;
+  AdmittedPage& page_;
+  PageRegistry& registry_;
+  std::shared_ptr<const AccessRules> rules_ = registry_.get_rules();  ///< As of the latest input.
   io::Poller poller_;
   io::Timer timer_;
   TimePoint timer_expiry_ = kNever;

@@ -37,7 +37,8 @@ class FakePageHost : public PageHost, public api::ForwardingReceiver {
                                 const PublicKey& operator_key = kOperatorKey) const {
     const std::string token = grant::sign_token(grant, grant::get_issuer()).value();
     const auto [expiry_time, signature] = grant::sign_delegation(
-        token, operator_key, std::chrono::floor<std::chrono::seconds>(now - kStartTime + 10min));
+        token, operator_key,
+        std::chrono::floor<std::chrono::seconds>(now - kStartTime + clock_step + 10min));
     return {{"type", "proof"},
             {"request", 0},
             {"grant", token},
@@ -68,7 +69,8 @@ class FakePageHost : public PageHost, public api::ForwardingReceiver {
 
   [[nodiscard]] TimePoint get_time() const override { return now; }
   [[nodiscard]] GrantTime get_wall_time() const override {
-    return grant::kIssueTime + std::chrono::floor<GrantTime::duration>(now - kStartTime);
+    return grant::kIssueTime + clock_step +
+           std::chrono::floor<GrantTime::duration>(now - kStartTime);
   }
   [[nodiscard]] const AccessRules& get_rules() const override { return rules; }
   Result<void> change_access(ipc::AccessAction action, std::string_view robot_name) override {
@@ -89,6 +91,7 @@ class FakePageHost : public PageHost, public api::ForwardingReceiver {
   void renew_credential(const grant::Credential& credential) override {
     credentials.push_back(credential);
   }
+  void record_event(const EventRecord& record) override { events.push_back(record); }
   std::optional<TakenDatagram> take_datagram() override { return std::nullopt; }
   void settle_datagram(const DeliveryId& id, Disposition disposition) override {
     dispositions[id.sequence] = disposition;
@@ -99,12 +102,14 @@ class FakePageHost : public PageHost, public api::ForwardingReceiver {
   }
 
   TimePoint now = kStartTime;
+  GrantTime::duration clock_step{};
   AccessRules rules{.robot_names = {"la-1", "sf-1", "sf-2"}};
   daemon::ChannelCounters counters;
   std::map<std::string, PeerId> peers;
   std::map<std::string, AccessChange> accesses;
   std::vector<SentDatagram> sent;
   std::vector<grant::Credential> credentials;
+  std::vector<EventRecord> events;
   std::uint64_t rate_limit = 0;
   SequenceNumber next_sequence = 0;
   std::map<std::uint64_t, Disposition> dispositions;  ///< By sequence number.

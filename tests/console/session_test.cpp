@@ -1,3 +1,5 @@
+#include "base/command_range.h"
+#include "base/logged_send_id.h"
 #include "console/session_fixture.h"
 
 namespace mpdgram::console {
@@ -84,6 +86,106 @@ TEST_F(SessionTest, EndsWhenTheIssuerIsRemoved) {
   trust_issuers({});
   advance_time(100ms);
   EXPECT_EQ(get_close_code(), CloseCode::expired);
+}
+
+TEST_F(SessionTest, RenewalAfterClockIsSetBackExtendsNothing) {
+  Grant grant = make_page_grant();
+  grant.expiry_time = grant::kIssueTime + 10s;
+  send_record(make_proof(grant));
+  clock_step = -30s;
+  advance_time(5s);
+  send_record(make_proof(grant));
+  EXPECT_THAT(credentials, SizeIs(2));
+  advance_time(4900ms);
+  EXPECT_EQ(get_close_code(), std::nullopt);
+  advance_time(200ms);
+  EXPECT_EQ(get_close_code(), CloseCode::expired);
+}
+
+TEST_F(DrivingTest, NarrowerGrantEndsOnlyTheAccessThatItForbids) {
+  for (const char* robot : {"sf-1", "sf-2"}) {
+    request_access("observe", robot);
+  }
+  Grant grant = make_page_grant();
+  const auto renew_grant = [&] {
+    send_record(make_proof(grant));
+    return std::array{accesses["sf-1"].lease, accesses["sf-1"].observation,
+                      accesses["sf-2"].observation};
+  };
+  using enum AccessState;
+  EXPECT_THAT(renew_grant(), ElementsAre(active, active, active));
+  grant.robot_patterns = {"sf-1"};
+  EXPECT_THAT(renew_grant(), ElementsAre(active, active, none));
+  grant.role = PeerRole::observer;
+  EXPECT_THAT(renew_grant(), ElementsAre(none, active, none));
+  grant.role = PeerRole::operator_station;
+  renew_grant();
+  request_access("acquire", "sf-1");
+  grant.robot_patterns = {"la-*"};
+  records.clear();
+  EXPECT_THAT(renew_grant(), ElementsAre(none, none, none));
+  EXPECT_THAT(take_records("state").back()["state"]["error"].get<std::string>(),
+              HasSubstr("does not cover"));
+}
+
+TEST_F(SessionTest, EndsAPageThatRequestsMoreThanItReads) {
+  rules.robot_names.assign(kMaxListedRobotCount, "sf-" + std::string(60, 'x'));
+  const Json proof = make_proof(make_page_grant());
+  is_writable = false;  // Nothing is unacknowledged, so the page is not silent.
+  for (int count = 0; count < 70; ++count) {
+    send_record(proof);
+    advance_time(200ms);
+  }
+  EXPECT_EQ(get_close_code(), CloseCode::limit_exceeded);
+  EXPECT_THAT(credentials, SizeIs(testing::AllOf(testing::Ge(55), testing::Le(64))));
+}
+
+TEST_F(SessionTest, ObservesAllListedRobotsAtOnceAndMergesTheirStatesForASlowPage) {
+  for (std::size_t index = 0; index < kMaxListedRobotCount; ++index) {
+    request_access("observe", ("sf-" + std::to_string(index)).c_str());
+  }
+  is_writable = false;
+  for (int round = 0; round < 15; ++round) {
+    for (const auto& [name, access] : accesses) {
+      pass_event(name, Reachability{round % 2 == 0});
+    }
+    ASSERT_FALSE(session->poll_message().empty());
+    send_record({{"type", "acknowledgement"}, {"pageTime", 0}});
+    advance_time(100ms);
+  }
+  EXPECT_EQ(get_close_code(), std::nullopt);
+  EXPECT_THAT(accesses, SizeIs(kMaxListedRobotCount));
+}
+
+TEST_F(DrivingTest, LogsTheFirstCommandWhoseOutcomeThePageMayLack) {
+  const auto get_logged_command = [this] {
+    return decode_logged_send_id(decode_unreported_commands(events.back())->first_logged_id)
+        ->send_id;
+  };
+  const auto report_delivery = [this](std::size_t number) {
+    pass_event("sf-1", OutcomeReport{.count = 1,
+                                     .outcome = Outcome::delivered,
+                                     .first_token = sent.at(number).options.token});
+  };
+  for (int count = 0; count < 3; ++count) {
+    send_command(0ms);
+  }
+  ASSERT_THAT(events, SizeIs(1));
+  report_delivery(1);
+  advance_time(1s);
+  EXPECT_EQ(get_logged_command(), 0);
+  report_delivery(0);
+  advance_time(1s);
+  EXPECT_EQ(get_logged_command(), 2);
+  // The page acknowledges this message, and can close before it has handled the outcome.
+  report_delivery(2);
+  advance_time(1ms);
+  is_writable = false;
+  advance_time(1s);
+  EXPECT_EQ(get_logged_command(), 2);
+  is_writable = true;
+  advance_time(1s);
+  EXPECT_EQ(get_logged_command(), 3);
 }
 
 TEST_F(DrivingTest, KeepsItsGrantAfterARenewalForAnotherName) {

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import os
 import shutil
 import signal
 import ssl
@@ -148,17 +149,8 @@ def test_renewal_keeps_the_lease_and_removing_the_issuer_ends_it(site: Site) -> 
 
     set_issuers(issuers, 1)
     grant = next_issuer.sign_grant("alice", page.public_key)
-    requests = itertools.count(7)
-
-    def renew_grant() -> bool:
-        request = next(requests)
-        page.send_record("proof", **page.make_proof(grant, request))
-        answer, = wait_until(lambda: page.list_records("identity", request=request)
-                             or page.list_records("reply", request=request), "the proof's answer")
-        assert answer["type"] == "identity" or "not in the issuers file" in answer["error"]
-        return bool(answer["type"] == "identity")
-
-    wait_until(renew_grant, "the page's worker has the issuers, which follows the log message")
+    page.send_record("proof", **page.make_proof(grant, 7))
+    page.wait_for_record("identity", request=7)
     site.gateway.wait_for_log(next_issuer.public_key)
     set_issuers(issuers[1:], 2)
     site.send_command(page, b"renewed")
@@ -251,6 +243,50 @@ def test_logs_resolve_the_commands_of_a_crashed_console(fleet: Fleet, site: Site
     assert all("alice" in row["robot"] for row in rows)
 
 
+def test_logs_resolve_the_commands_whose_outcomes_a_page_has_not_read(
+        fleet: Fleet, site: Site) -> None:
+    page = site.open_driver()
+    numbers = itertools.count()
+
+    def send_until_received() -> int:
+        """Returns the number of the next command."""
+        payloads = set()
+
+        def send_once() -> bool:
+            payloads.add(payload := b"%d" % next(numbers))
+            page.send_command(payload, CHANNEL)
+            return not payloads.isdisjoint(site.application.get_payloads())
+
+        site.clients.wait_until(send_once, "a command arrives")
+        count = max(map(int, payloads)) + 1
+        site.clients.wait_until(
+            lambda: sum(record["count"] for record in page.list_records("outcome")) == count,
+            "the console has written every outcome")
+        return count
+
+    read_count = send_until_received()
+    clock_count = len(page.list_records("clock"))
+    wait_until(lambda: len(page.list_records("clock")) > clock_count + 2, "later messages arrive")
+    page.set_answering(False)  # For the console, the page reads nothing from here on.
+    send_until_received()
+    page.__exit__()
+    site.robot.wait_for_log("alice released")
+    site.application.poll()
+    payloads = site.application.get_payloads()
+    site.clients.close()
+    daemons = (site.console, site.robot, site.gateway)
+    assert [daemon.stop() for daemon in daemons] == [0, 0, 0]
+    result = fleet.run_command("reconcile", *(daemon.state_directory for daemon in daemons))
+    listed_numbers = {row["client_send_id"] + offset for row in json.loads(result.stdout)["ranges"]
+                      if row["client"] == 2 and row["resolution"] == "delivered"
+                      for offset in range(row["count"])}
+    unread_numbers = {number for number in map(int, payloads) if number >= read_count}
+    known_numbers = {record["firstCommand"] + offset for offset in range(read_count)
+                     for record in page.list_records("outcome", outcome="delivered")
+                     if offset < record["count"]} & set(range(read_count))
+    assert unread_numbers <= listed_numbers <= set(map(int, payloads)) - known_numbers
+
+
 def test_every_worker_keeps_the_gateways_that_one_page_has_learned(
         fleet: Fleet, clients: ClientGroup) -> None:
     authority = fleet.create_authority()
@@ -263,10 +299,44 @@ def test_every_worker_keeps_the_gateways_that_one_page_has_learned(
     site.open_driver()
     fleet.write_gateway_list(list_path, f"version 2\n{site.gateway.contact}\n{successor.contact}\n")
     successor.wait_for_log("operator/alice")
-    site.console.wait_for_log("learned version 2", 2)
+    site.console.wait_for_log("learned version 2")
     site.gateway.stop(signal.SIGKILL)
     site.console.open_page("bob")  # It is the first page of the second worker.
     successor.wait_for_log("operator/bob")
+
+
+def test_page_closes_while_its_worker_learns_gateway_lists(
+        fleet: Fleet, clients: ClientGroup) -> None:
+    """ThreadSanitizer reports it if another thread destroys the page's core."""
+    authority = fleet.create_authority()
+    absent_gateway = f"{fleet.generate_key('unused.key')}@{fleet.open_application().address}"
+    list_path = fleet.write_gateway_list(fleet.directory / "gateways.txt",
+                                         f"version 1\n{absent_gateway}\n")
+    site = Site(fleet, clients, f"--authority={authority.public_key}",
+                gateway_arguments=[f"--gateways={list_path}"])
+    driver = site.open_driver()
+    for version in range(2, 5):
+        for page in [site.console.open_page("bob") for _ in range(2)]:  # One for each worker.
+            page.__exit__()
+        fleet.write_gateway_list(list_path, f"version {version}\n{site.gateway.contact}\n"
+                                 + version % 2 * f"{absent_gateway}\n")
+        site.console.wait_for_log(f"learned version {version}")
+    site.send_command(driver, b"go")
+
+
+def test_page_opens_while_the_disk_stalls(fleet: Fleet, site: Site) -> None:
+    assert site.console.stop() == 0
+    site.gateway.contact = site.gateway.contact.replace("127.0.0.1", "localhost")
+    site.console = Console(fleet, [site.gateway], site.issuer, site.issuers_path)
+    driver = site.open_driver()
+    for name in ("gateway-addresses", "pages/1/gateway-addresses"):
+        # A read of a FIFO blocks for as long as this test has it open.
+        path = site.console.state_directory / name
+        os.mkfifo(path.with_name("fifo"))
+        fleet.callback(os.close, os.open(path.with_name("fifo"), os.O_RDWR))
+        path.with_name("fifo").replace(path)
+    site.console.open_page("bob")
+    site.send_command(driver, b"go")
 
 
 def test_tls_reloads_its_certificate_and_a_full_console_says_so(

@@ -13,6 +13,11 @@ constexpr Duration kMaxYieldingDelay = 30ms;
 /// About the size of an item's header.
 constexpr std::size_t kItemOverhead = 200;
 
+/// Returns what `item` counts in PageOutput::get_record_bytes.
+std::size_t count_record_bytes(const OutputItem& item) {
+  return item.deadline == kNever ? sizeof(item) + item.record.size() : 0;
+}
+
 }  // namespace
 
 std::optional<ItemHeader> PageOutput::admit_item(TimePoint now, std::size_t size,
@@ -30,7 +35,13 @@ std::optional<ItemHeader> PageOutput::admit_item(TimePoint now, std::size_t size
                     .deadline = deadline - start_time_};
 }
 
+std::uint64_t PageOutput::push_record(const ConsoleRecord& record) {
+  push_item({0, encode_record(record), kNever});
+  return written_count_ + queue_.size() - 1;
+}
+
 void PageOutput::push_item(OutputItem item) {
+  record_bytes_ += count_record_bytes(item);
   queued_bytes_ += item.record.size();
   queue_.push_back(std::move(item));
 }
@@ -40,7 +51,10 @@ Bytes PageOutput::poll_message(TimePoint now) {
     return {};
   }
   Bytes message = encode_record(ClockNotice{now - start_time_, std::exchange(echo_, {})});
+  message_starts_.push_back(written_count_);
   for (; !queue_.empty() && message.size() < kMessageSizeTarget; queue_.pop_front()) {
+    ++written_count_;
+    record_bytes_ -= count_record_bytes(queue_.front());
     queued_bytes_ -= queue_.front().record.size();
     append_item(now, std::move(queue_.front()), message);
   }
@@ -65,7 +79,12 @@ void PageOutput::append_item(TimePoint now, OutputItem item, Bytes& message) {
 
 bool PageOutput::handle_acknowledgement(TimePoint now, const Acknowledgement& acknowledgement) {
   echo_ = {acknowledgement.page_time, now - start_time_};
-  return hop_.handle_acknowledgement(now);
+  if (!hop_.handle_acknowledgement(now)) {
+    return false;
+  }
+  handled_count_ = message_starts_.front();
+  message_starts_.pop_front();
+  return true;
 }
 
 void PageOutput::handle_receipts(const Receipts& receipts) {
@@ -101,7 +120,7 @@ void PageOutput::expire_receipts(TimePoint now) {
 void PageOutput::discard_all() {
   expire_receipts(kNever);
   queue_.clear();
-  queued_bytes_ = 0;
+  queued_bytes_ = record_bytes_ = 0;
 }
 
 }  // namespace mpdgram::console

@@ -29,6 +29,8 @@ class PageOutput {
   /// After its deadline, a datagram waits this long for its receipt, and then counts as unknown.
   static constexpr Duration kReceiptTimeout = 1s;
   static constexpr Duration kIdleMessageInterval = 100ms;
+  /// Of the queued records that cannot be dropped. A page that exceeds it must be closed.
+  static constexpr std::size_t kMaxRecordBytes = std::size_t{4} << 20U;
 
   /// `counters` must outlive the output.
   PageOutput(TimePoint start_time, daemon::ChannelCounters& counters)
@@ -37,7 +39,8 @@ class PageOutput {
   PageOutput& operator=(const PageOutput&) = delete;
   ~PageOutput() { discard_all(); }
 
-  void push_record(const ConsoleRecord& record) { push_item({0, encode_record(record), kNever}); }
+  /// Returns the index of `record` among all records and items.
+  std::uint64_t push_record(const ConsoleRecord& record);
   /// Returns the header for an item with `size` bytes of payload, if the hop has room for it. An
   /// item that `yields` leaves the hop to that of a driven robot.
   [[nodiscard]] std::optional<ItemHeader> admit_item(TimePoint now, std::size_t size,
@@ -57,6 +60,10 @@ class PageOutput {
   void count_drops(daemon::ChannelDropReason reason, std::size_t count) {
     counters_.count_drops(reason, count);
   }
+  /// Returns the memory that the queued results of push_record use.
+  [[nodiscard]] std::size_t get_record_bytes() const { return record_bytes_; }
+  /// Returns an index below which the page has handled every record.
+  [[nodiscard]] std::uint64_t get_handled_count() const { return handled_count_; }
   [[nodiscard]] const LastHop& get_hop() const { return hop_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
 
@@ -73,6 +80,12 @@ class PageOutput {
   LastHop hop_;
   std::deque<OutputItem> queue_;
   std::size_t queued_bytes_ = 0;
+  std::size_t record_bytes_ = 0;
+  std::uint64_t written_count_ = 0;  ///< Of the records and items that have left `queue_`.
+  /// For each unacknowledged message, the index of its first record. A page acknowledges a message
+  /// before it handles that, so only the earlier ones are certain.
+  std::deque<std::uint64_t> message_starts_;
+  std::uint64_t handled_count_ = 0;
   std::map<ItemId, SentItem> sent_items_;
   ItemId next_id_ = 0;
   TimePoint message_time_ = kDistantPast;  ///< Of the latest one.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/command_range.h"
 #include "base/error.h"
 #include "daemon/ports/port_token.h"
 
@@ -15,7 +16,15 @@ constexpr std::uint64_t kKeyframeRequestSender = 3;
 // What a record counts in PageSession::kRecordLimit.
 constexpr std::size_t kBytesPerRecord = 1024;
 constexpr std::size_t kProofCost = 100;
-constexpr std::size_t kAccessRequestCost = 4;
+constexpr std::size_t kAccessRequestCost = 2;  ///< So that a burst can observe all listed robots.
+
+constexpr std::uint64_t kNoOutcome = UINT64_MAX;
+/// Behind more than this, a robot's states and gaps are merged instead of queued.
+constexpr std::size_t kMaxStateBacklogBytes = std::size_t{64} * 1024;
+
+SendToken make_command_token(std::uint64_t number) {
+  return daemon::encode_token({daemon::PortKind::client, kCommandSender, number});
+}
 
 }  // namespace
 
@@ -27,6 +36,7 @@ PageSession::PageSession(PageHost& host, daemon::ChannelCounters& counters,
       authorization_(std::move(authorization)),
       output_(host.get_time(), counters),
       challenge_time_(host.get_time() + kChallengeInterval) {
+  update_grant_deadline();
   output_.push_record(make_identity(host_.get_rules(), authorization_));
 }
 
@@ -48,6 +58,14 @@ void PageSession::handle_message(Payload message) {
       return;
     }
     std::visit([this](const auto& content) { handle_record(content); }, record);
+    check_output_size();
+  }
+}
+
+void PageSession::check_output_size() {
+  if (output_.get_record_bytes() > PageOutput::kMaxRecordBytes) {
+    close({CloseCode::limit_exceeded, fmt::format("the page has over {} MiB of unread answers",
+                                                  PageOutput::kMaxRecordBytes >> 20U)});
   }
 }
 
@@ -77,8 +95,37 @@ void PageSession::handle_record(const Proof& proof) {
     return;
   }
   authorization_ = std::move(*renewal);
+  update_grant_deadline();
   host_.renew_credential(authorization_.credential);
+  end_forbidden_access();
   output_.push_record(make_identity(host_.get_rules(), authorization_));
+}
+
+void PageSession::update_grant_deadline() {
+  grant_deadline_.update_time(host_.get_time(), *host_.get_rules().verifier, get_grant());
+}
+
+// A gateway does the same, but one that is unreachable learns of the renewal later.
+void PageSession::end_forbidden_access() {
+  using enum ipc::AccessAction;
+  for (auto& [name, robot] : robots_) {
+    const AccessChange& access = robot.state.access;
+    for (const auto& [state, action, end_action] :
+         {std::tuple{access.lease, acquire_lease, release_lease},
+          std::tuple{access.observation, observe, unobserve}}) {
+      if (state == AccessState::none) {
+        continue;
+      }
+      if (const auto result = check_permission(get_grant(), {0, name, action}); !result) {
+        end_access(robot, end_action, result.error().message);
+      }
+    }
+  }
+}
+
+void PageSession::end_access(Robot& robot, ipc::AccessAction action, std::string reason) {
+  robot.end_reason = std::move(reason);
+  (void)host_.change_access(action, robot.state.robot_name);
 }
 
 void PageSession::handle_record(const Acknowledgement& acknowledgement) {
@@ -102,7 +149,10 @@ void PageSession::handle_record(const AccessRequest& request) {
     if (request.robot_name.empty()) {
       return make_error("the robot's name is empty");
     }
-    robot->was_released_for_silence &= request.action != ipc::AccessAction::acquire_lease;
+    if (request.action == ipc::AccessAction::acquire_lease ||
+        request.action == ipc::AccessAction::observe) {
+      robot->end_reason.clear();
+    }
     return host_.change_access(request.action, request.robot_name);
   });
   if (result && request.action == ipc::AccessAction::acquire_lease) {
@@ -146,6 +196,8 @@ void PageSession::handle_record(const KeyframeRequest& request) {
 void PageSession::handle_record(const Command& command) {
   const TimePoint now = host_.get_time();
   const SendId number = command_count_++;
+  outcome_indexes_.push_back(kNoOutcome);
+  record_unreported_commands();
   ++counters_.received;
   // A stamp is a lower bound, so one in the future proves that the page's clock is not to be
   // trusted.
@@ -156,16 +208,37 @@ void PageSession::handle_record(const Command& command) {
     counters_.count_drops(daemon::ChannelDropReason::expired);
     result = tl::unexpected{Refusal{RefusalReason::expired}};
   } else if (robot != robots_.end() && robot->second.peer) {
-    result = host_.send_datagram(
-        *robot->second.peer, command.payload,
-        {command.channel, command.priority, command.lifetime, capture_time,
-         daemon::encode_token({daemon::PortKind::client, kCommandSender, number})});
+    result = host_.send_datagram(*robot->second.peer, command.payload,
+                                 {command.channel, command.priority, command.lifetime, capture_time,
+                                  make_command_token(number)});
   }
   if (!result) {
-    output_.push_record(OutcomeNotice{.report = {.first_send_id = number,
-                                                 .count = 1,
-                                                 .outcome = Outcome::refused,
-                                                 .refusal_reason = result.error().reason}});
+    push_outcome({.report = {.first_send_id = number,
+                             .count = 1,
+                             .outcome = Outcome::refused,
+                             .refusal_reason = result.error().reason}});
+  }
+}
+
+void PageSession::push_outcome(const OutcomeNotice& notice) {
+  const std::uint64_t first_number = command_count_ - outcome_indexes_.size();
+  const std::uint64_t record_index = output_.push_record(notice);
+  const std::uint64_t start = notice.report.first_send_id;
+  const std::uint64_t end = std::min(start + notice.report.count, command_count_);
+  for (std::uint64_t number = std::max(start, first_number); number < end; ++number) {
+    outcome_indexes_[number - first_number] = record_index;
+  }
+}
+
+void PageSession::record_unreported_commands() {
+  while (!outcome_indexes_.empty() && outcome_indexes_.front() < output_.get_handled_count()) {
+    outcome_indexes_.pop_front();
+  }
+  if (const std::uint64_t number = command_count_ - outcome_indexes_.size();
+      command_count_ > 0 && std::exchange(logged_command_, number) != number) {
+    host_.record_event(
+        encode_unreported_commands({get_key_prefix(operator_key_),
+                                    daemon::make_logged_send_id(make_command_token(number), 0)}));
   }
 }
 
@@ -262,7 +335,7 @@ void PageSession::handle_event(const Event& event, std::string_view robot_name) 
         token.sender == kCommandSender) {
       OutcomeNotice notice{event.epoch, *report};
       notice.report.first_send_id = token.index;
-      output_.push_record(notice);
+      push_outcome(notice);
     }
   } else if (const auto* const gap = std::get_if<Gap>(&event.detail)) {
     add_gap(robot, event.epoch, *gap);
@@ -278,10 +351,8 @@ void PageSession::update_state(Robot& robot, const Event& event) {
   RobotState& state = robot.state;
   if (const auto* const access = std::get_if<AccessChange>(&event.detail)) {
     state.access = *access;
-    if (robot.was_released_for_silence) {
-      state.access.error =
-          fmt::format("the lease was released, because the page was silent for {} s",
-                      kLeaseSilenceTimeout / 1s);
+    if (!robot.end_reason.empty()) {
+      state.access.error = robot.end_reason;
     }
     if (access->lease == AccessState::none && driven_robot_ == &robot) {
       driven_robot_ = nullptr;
@@ -326,13 +397,14 @@ Bytes PageSession::poll_message() {
   if (close_notice_) {
     return {};
   }
-  if (get_hop().has_credit(now)) {
+  if (get_hop().has_credit(now) && output_.get_record_bytes() <= kMaxStateBacklogBytes) {
     flush_robots();
   }
   return output_.poll_message(now);
 }
 
 void PageSession::flush() {
+  check_output_size();
   for (auto& [robot, request] : std::exchange(keyframe_requests_, {})) {
     request.options.token = daemon::encode_token(
         {daemon::PortKind::client, kKeyframeRequestSender, keyframe_request_count_++});
@@ -354,7 +426,8 @@ void PageSession::handle_timeout() {
 void PageSession::handle_tick() {
   const TimePoint now = host_.get_time();
   const Duration silence = get_hop().get_silence(now);
-  if (host_.get_rules().verifier->get_remaining_validity(get_grant()) <= Duration{}) {
+  update_grant_deadline();
+  if (grant_deadline_.get_time() <= now) {
     close({CloseCode::expired, "the grant has expired, or its issuer was removed"});
   } else if (silence > kCloseSilenceTimeout) {
     close({CloseCode::silent,
@@ -364,10 +437,11 @@ void PageSession::handle_tick() {
     return;
   }
   if (silence > kLeaseSilenceTimeout && driven_robot_ != nullptr) {
-    Robot& robot = *std::exchange(driven_robot_, nullptr);
-    robot.was_released_for_silence = true;
-    (void)host_.change_access(ipc::AccessAction::release_lease, robot.state.robot_name);
+    end_access(*std::exchange(driven_robot_, nullptr), ipc::AccessAction::release_lease,
+               fmt::format("the lease was released, because the page was silent for {} s",
+                           kLeaseSilenceTimeout / 1s));
   }
+  record_unreported_commands();
   if (now >= challenge_time_) {
     challenge_time_ = now + kChallengeInterval;
     output_.push_record(make_challenge(operator_key_, host_.get_wall_time()));

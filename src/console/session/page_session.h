@@ -1,12 +1,15 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
 #include "base/channel_set.h"
+#include "base/log_record.h"
 #include "base/rate_limiter.h"
 #include "console/session/authorization.h"
 #include "console/session/video_channel.h"
+#include "core/gateway/grant_deadline.h"
 
 namespace mpdgram::console {
 
@@ -27,6 +30,8 @@ class PageHost {
   virtual void limit_rate(std::uint64_t bits_per_second) = 0;
   /// Replaces the grant that the page's operator presents to gateways.
   virtual void renew_credential(const grant::Credential& credential) = 0;
+  /// Writes to the log of the page's operator.
+  virtual void record_event(const EventRecord& record) = 0;
 };
 
 /// Makes an authorized page the application of an operator. It does no I/O.
@@ -79,8 +84,8 @@ class PageSession {
     ChannelSet channels;
     std::map<ChannelId, VideoChannel> cameras;
     std::optional<GapNotice> gap;  ///< Not queued yet, so that later ones can extend it.
-    bool was_released_for_silence = false;
-    bool has_new_state = false;  ///< The page has not got `state`.
+    std::string end_reason;        ///< Why the console has ended the latest access, if it has.
+    bool has_new_state = false;    ///< The page has not got `state`.
   };
 
   void handle_record(const Proof& proof);
@@ -92,6 +97,15 @@ class PageSession {
   void handle_record(const Command& command);
   /// Returns false, and closes the session, if the page has exceeded kRecordLimit.
   [[nodiscard]] bool charge_records(std::size_t count);
+
+  /// Closes the session if the page has exceeded PageOutput::kMaxRecordBytes.
+  void check_output_size();
+  void update_grant_deadline();
+  /// Ends the leases and observations that the grant does not permit.
+  void end_forbidden_access();
+  void end_access(Robot& robot, ipc::AccessAction action, std::string reason);
+  void push_outcome(const OutcomeNotice& notice);
+  void record_unreported_commands();
 
   /// Returns null, and closes the session, if the page has exceeded kMaxRobotCount.
   [[nodiscard]] Robot* add_robot(std::string_view name);
@@ -107,6 +121,7 @@ class PageSession {
   daemon::ChannelCounters& counters_;
   PublicKey operator_key_;
   Authorization authorization_;
+  gateway::GrantDeadline grant_deadline_;
   std::map<std::string, Robot, std::less<>> robots_;
   std::map<PeerId, Robot*> robots_by_peer_;
   std::set<Robot*> changed_robots_;  ///< Those with a `gap` or a new state.
@@ -117,6 +132,10 @@ class PageSession {
   std::size_t subscription_count_ = 0;
   std::uint64_t reader_version_ = 0;
   std::uint64_t command_count_ = 0;
+  /// For the latest commands, the index of the record with the outcome, or kNoOutcome. The page has
+  /// handled the outcomes of all earlier ones.
+  std::deque<std::uint64_t> outcome_indexes_;
+  std::optional<std::uint64_t> logged_command_;  ///< Of the latest UnreportedCommands.
   std::uint64_t keyframe_request_count_ = 0;
   RateLimiter record_limiter_;
   TimePoint challenge_time_;  ///< When the next one is due.

@@ -42,31 +42,30 @@ std::shared_ptr<const grant::Verifier> IssuerReloader::make_verifier() const {
   });
 }
 
-bool IssuerReloader::poll_file(bool is_requested) {
+void IssuerReloader::poll_file(bool is_requested, const std::function<void()>& apply_change) {
   const PeerFile& file = watcher_.poll_file(settings_.issuers, is_requested);
   if (file.text && file.text->empty() && !is_requested) {
     const auto now = std::chrono::steady_clock::now();
     empty_since_ = empty_since_.value_or(now);
     if (now - *empty_since_ < kEmptyIssuersFileDelay) {
-      return false;
+      return;
     }
   } else {
     empty_since_.reset();
   }
   const std::uint64_t change_count = watcher_.get_change_count();
   if (std::exchange(loaded_change_count_, change_count) == change_count) {
-    return false;
+    return;
   }
   const PeerUpdate update = update_peers(settings_.issuers, file, read_peer_file({}));
   error_ = update.summarize_errors();
   if (!error_.empty()) {
     log_message(LogLevel::error, "reload failed: {}", error_);
   }
-  const bool has_changed = std::exchange(settings_.issuers, update.peers) != update.peers;
-  if (has_changed) {
+  if (std::exchange(settings_.issuers, update.peers) != update.peers) {
+    apply_change();
     log_message(LogLevel::info, "reloaded the keys of {} issuers", update.peers.size());
   }
-  return has_changed;
 }
 
 std::string IssuerReloader::get_error() const {

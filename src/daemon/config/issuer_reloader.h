@@ -29,8 +29,8 @@ class IssuerReloader {
 
   /// Returns a verifier for the issuers in use, on the system's wall clock.
   [[nodiscard]] std::shared_ptr<const grant::Verifier> make_verifier() const;
-  /// Returns true if the issuers in use have changed.
-  [[nodiscard]] bool poll_file(bool is_requested);
+  /// Calls `apply_change` if the issuers in use have changed, and only then logs that.
+  void poll_file(bool is_requested, const std::function<void()>& apply_change);
   /// Returns what the latest reload could not apply, or an empty string.
   [[nodiscard]] std::string get_error() const;
 

@@ -147,13 +147,13 @@ class GatewayDaemon {
         });
       }
     }
-    if (issuer_reloader_.poll_file(is_reload_requested)) {
+    issuer_reloader_.poll_file(is_reload_requested, [this] {
       const auto verifier = issuer_reloader_.make_verifier();
       for (std::size_t index = 0; index < services_.size(); ++index) {
         supervisor_.get_worker(index).post_task(
             [service = services_[index], verifier] { service->set_credential_verifier(verifier); });
       }
-    }
+    });
     if (const auto list = list_reloader_.poll_list(is_reload_requested)) {
       update_layout(*list);
       for (std::size_t index = 0; index < services_.size(); ++index) {

@@ -28,11 +28,10 @@ constexpr std::uint64_t kTakeoverTimerToken = kPortTokenCount;
 constexpr std::uint64_t kEndpointToken = kTakeoverTimerToken + 1;
 
 Result<std::unique_ptr<api::InternalStation>> open_station(
-    const OperatorServiceConfig& config, std::shared_ptr<driver::GatewayStore> shared_gateways) {
+    const OperatorServiceConfig& config, const std::optional<api::StationEmbedding>& embedding) {
   RobotConfig endpoint = config.endpoint;
   endpoint.policy = takeover::make_lease_policy(endpoint.policy);  // Both legs have precedence.
-  return api::open_socket_station(endpoint, io::Clock{}, std::move(shared_gateways),
-                                  config.credential);
+  return api::open_socket_station(endpoint, io::Clock{}, embedding, config.credential);
 }
 
 takeover::StationConfig make_station_config(const OperatorServiceConfig& config,
@@ -74,6 +73,9 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
 
   [[nodiscard]] PortSet& get_ports() override { return ports_; }
   [[nodiscard]] takeover::OperatorStation& get_station() override { return station_; }
+  void record_event(const EventRecord& record) override {
+    endpoint_->record_event(std::nullopt, record);
+  }
 
   [[nodiscard]] Result<void> add_descriptors(io::Poller& poller) {
     return check_all(poller.add_descriptor(timer_.get_descriptor(), kTakeoverTimerToken),
@@ -348,10 +350,10 @@ void delete_expired_segments(const RobotConfig& config, std::string_view directo
 }
 
 Result<std::unique_ptr<EmbeddedOperator>> open_embedded_operator(
-    const OperatorServiceConfig& config, std::shared_ptr<driver::GatewayStore> shared_gateways,
+    const OperatorServiceConfig& config, const api::StationEmbedding& embedding,
     io::Poller& poller) {
   auto timer = io::Timer::open();
-  auto station = open_station(config, std::move(shared_gateways));
+  auto station = open_station(config, embedding);
   return check_all(timer, station).and_then([&] {
     auto service = std::make_unique<OperatorService>(config, poller, std::move(*timer),
                                                      std::move(*station), nullptr);
@@ -364,8 +366,9 @@ Result<void> run_operator(const OperatorServiceConfig& config) {
   const auto lock = log::lock_state_directory(config.endpoint.state_directory);
   auto supervisor = Supervisor::open(DaemonRole::operator_station, 1);
   auto timer = io::Timer::open();
-  auto station =
-      check_all(lock, supervisor, timer).and_then([&] { return open_station(config, nullptr); });
+  auto station = check_all(lock, supervisor, timer).and_then([&] {
+    return open_station(config, std::nullopt);
+  });
   return check_all(station).and_then([&] {
     // Release 0.4.0 and earlier kept a log per gateway.
     const std::jthread retention_thread = io::start_background_thread(

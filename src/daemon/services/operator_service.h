@@ -14,12 +14,14 @@ class EmbeddedOperator : public Service, public DaemonControl {
  public:
   [[nodiscard]] virtual PortSet& get_ports() = 0;
   [[nodiscard]] virtual takeover::OperatorStation& get_station() = 0;
+  /// Writes `record` to the log, without a connection.
+  virtual void record_event(const EventRecord& record) = 0;
 };
 
 /// Returns an operator without ports, whose applications end with it, so that it stores no epoch.
-/// `poller` must be its own, and outlive it. See api::open_socket_station for `shared_gateways`.
+/// `poller` must be its own, and outlive it.
 [[nodiscard]] Result<std::unique_ptr<EmbeddedOperator>> open_embedded_operator(
-    const OperatorServiceConfig& config, std::shared_ptr<driver::GatewayStore> shared_gateways,
+    const OperatorServiceConfig& config, const api::StationEmbedding& embedding,
     io::Poller& poller);
 
 /// Applies the retention to the logs in the state directory's `directory_prefix` + 0, 1, 2, ...

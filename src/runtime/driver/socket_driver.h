@@ -37,7 +37,7 @@ struct DriverResources {
   io::Poller poller;
   io::Timer timer;
   io::Notifier work_notifier;
-  std::unique_ptr<log::LogWriter> log_writer;
+  std::shared_ptr<log::LogWriter> log_writer;
 };
 
 [[nodiscard]] Result<DriverResources> open_driver_resources(const SharedFiles& files,

@@ -46,7 +46,7 @@ NetworkView GatewayResolver::collect_addresses(TimePoint now) {
   }
   std::set<SocketAddress> trusted_addresses;
   for (auto& [destination, candidates] : addresses) {
-    append_new_addresses(verified_addresses_.get_addresses(destination), candidates);
+    append_new_addresses(verified_addresses_->get_addresses(destination), candidates);
     trusted_addresses.insert(candidates.begin(), candidates.end());
   }
   for (auto& [destination, host] : hosts_) {
@@ -83,7 +83,7 @@ void GatewayResolver::update_lookups(TimePoint now, const DiscoveredPaths& paths
     for (const auto& [gateway, address] : gateways) {
       const std::string& destination = path.destinations[static_cast<std::size_t>(gateway)];
       if (address && parse_socket_address(destination).value_or(SocketAddress{}) != *address) {
-        verified_addresses_.add_address(destination, {*address, binding.path_name});
+        verified_addresses_->add_address(destination, {*address, binding.path_name});
       }
     }
     PathLookups& lookups = path_lookups_[binding];
@@ -108,7 +108,7 @@ std::set<std::string> GatewayResolver::take_due_new_names(TimePoint now, const D
                                                           PathLookups& lookups) const {
   std::set<std::string> names;
   for (const std::string& destination : path.destinations) {
-    if (hosts_.contains(destination) && verified_addresses_.get_addresses(destination).empty()) {
+    if (hosts_.contains(destination) && verified_addresses_->get_addresses(destination).empty()) {
       names.insert(destination);
     }
   }

@@ -34,9 +34,11 @@ using PathReports = std::map<PathBinding, PathReport>;
 class GatewayResolver {
  public:
   /// `poller` becomes readable, or `notifier` is notified, when an answer arrives.
-  GatewayResolver(const std::filesystem::path& state_directory, io::Poller& poller,
+  GatewayResolver(std::shared_ptr<VerifiedAddresses> verified_addresses, io::Poller& poller,
                   std::shared_ptr<io::Notifier> notifier)
-      : poller_(poller), notifier_(std::move(notifier)), verified_addresses_(state_directory) {}
+      : poller_(poller),
+        notifier_(std::move(notifier)),
+        verified_addresses_(std::move(verified_addresses)) {}
 
   /// Resolves the destinations of `selectors` from now on. Unchanged ones keep their addresses.
   void set_destinations(const std::vector<PathSelector>& selectors);
@@ -79,7 +81,7 @@ class GatewayResolver {
 
   io::Poller& poller_;
   std::shared_ptr<io::Notifier> notifier_;
-  VerifiedAddresses verified_addresses_;
+  std::shared_ptr<VerifiedAddresses> verified_addresses_;
   DestinationAddresses literal_addresses_;
   std::map<std::string, io::TrackedHost> hosts_;
   std::map<PathBinding, PathLookups> path_lookups_;

@@ -41,18 +41,19 @@ std::optional<DiscoveredPaths> find_static_paths(const std::vector<PathSelector>
 }
 
 PathMonitor::PathMonitor(std::vector<PathSelector> selectors,
-                         const std::filesystem::path& state_directory,
+                         std::shared_ptr<VerifiedAddresses> addresses,
                          io::NetworkChangeListener listener, io::Poller poller,
                          io::Notifier wake_notifier, io::Notifier result_notifier)
     : listener_(std::move(listener)),
       poller_(std::move(poller)),
       wake_notifier_(std::make_shared<io::Notifier>(std::move(wake_notifier))),
-      resolver_(state_directory, poller_, wake_notifier_),
+      resolver_(std::move(addresses), poller_, wake_notifier_),
       result_notifier_(std::move(result_notifier)),
       selectors_(std::move(selectors)) {}
 
 Result<std::unique_ptr<PathMonitor>> PathMonitor::start(
-    std::vector<PathSelector> selectors, const std::filesystem::path& state_directory) {
+    std::vector<PathSelector> selectors, const std::filesystem::path& state_directory,
+    std::shared_ptr<VerifiedAddresses> shared_addresses) {
   auto listener = io::NetworkChangeListener::open();
   auto poller = io::Poller::open();
   auto wake_notifier = io::Notifier::open();
@@ -62,8 +63,10 @@ Result<std::unique_ptr<PathMonitor>> PathMonitor::start(
       .and_then([&] { return poller->add_descriptor(wake_notifier->get_descriptor(), 0); })
       .and_then([&] {
         return io::catch_exhaustion([&]() -> Result<std::unique_ptr<PathMonitor>> {
+          auto addresses = shared_addresses ? std::move(shared_addresses)
+                                            : std::make_shared<VerifiedAddresses>(state_directory);
           std::unique_ptr<PathMonitor> monitor{new PathMonitor{
-              std::move(selectors), state_directory, std::move(*listener), std::move(*poller),
+              std::move(selectors), std::move(addresses), std::move(*listener), std::move(*poller),
               std::move(*wake_notifier), std::move(*result_notifier)}};
           monitor->refresh_paths();
           monitor->thread_ = io::start_background_thread(

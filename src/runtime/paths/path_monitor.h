@@ -21,8 +21,10 @@ namespace mpdgram::paths {
 class PathMonitor {
  public:
   /// The first result is ready for poll_paths on return, without the addresses of host names.
+  /// Without `shared_addresses`, it reads and writes those of `state_directory`.
   [[nodiscard]] static Result<std::unique_ptr<PathMonitor>> start(
-      std::vector<PathSelector> selectors, const std::filesystem::path& state_directory);
+      std::vector<PathSelector> selectors, const std::filesystem::path& state_directory,
+      std::shared_ptr<VerifiedAddresses> shared_addresses);
 
   /// The descriptor is readable while poll_paths has a result.
   [[nodiscard]] int get_descriptor() const { return result_notifier_.get_descriptor(); }
@@ -33,7 +35,7 @@ class PathMonitor {
   void set_reports(PathReports reports);
 
  private:
-  PathMonitor(std::vector<PathSelector> selectors, const std::filesystem::path& state_directory,
+  PathMonitor(std::vector<PathSelector> selectors, std::shared_ptr<VerifiedAddresses> addresses,
               io::NetworkChangeListener listener, io::Poller poller, io::Notifier wake_notifier,
               io::Notifier result_notifier);
 

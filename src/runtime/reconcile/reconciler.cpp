@@ -36,6 +36,31 @@ void report_open_end(const SegmentIndex& log_index, const Coverage& coverage,
   visitor(finding);
 }
 
+/// Passes `finding` to `visitor`, with `delivered` for the confirmations that a page may have
+/// missed.
+void split_unreported_commands(const SegmentIndex& log_index, const Finding& finding,
+                               const auto& visitor) {
+  const ResolvedRange& range = finding.range;
+  const auto entry =
+      log_index.first_unreported_ids.find(get_key_prefix(finding.connection.robot_key));
+  if (entry == log_index.first_unreported_ids.end() || finding.sender != Role::robot ||
+      range.resolution != Resolution::confirmed || !range.first_send_id ||
+      *range.first_send_id / DaemonSendId::kSendIdLimit !=
+          entry->second / DaemonSendId::kSendIdLimit ||
+      *range.first_send_id + range.count <= entry->second) {
+    visitor(finding);
+    return;
+  }
+  const SendId first_id = std::max(*range.first_send_id, entry->second);
+  const std::uint64_t reported_count = first_id - *range.first_send_id;
+  Finding part = finding;
+  part.range.count = reported_count;
+  visitor(part);
+  part.range = {Resolution::delivered, range.first_sequence + reported_count,
+                range.count - reported_count, first_id, range.log_time};
+  visitor(part);
+}
+
 }  // namespace
 
 std::uint64_t count_contradictions(const ResolutionCounts& counts) {
@@ -54,7 +79,9 @@ ResolutionCounts reconcile_logs(SegmentIndex& log_index, const ReconcileOptions&
       translator.add_finding(finding);
     }
   };
-  RelayResolver relay_resolver{log_index, count_finding};
+  RelayResolver relay_resolver{log_index, [&](const Finding& finding) {
+                                 split_unreported_commands(log_index, finding, count_finding);
+                               }};
   const FindingVisitor report_finding =
       std::bind_front(&RelayResolver::add_finding, &relay_resolver);
   CommandResolver resolver{log_index, coverage, report_finding};

@@ -158,6 +158,9 @@ class SegmentIndexer {
           segment_index_);
     } else if (record.subject == log::kClosedSubject && cursor != cursors_.end()) {
       cursor->second.connection->has_lost_sends[file_.header->role] = true;
+    } else if (const auto unreported = decode_unreported_commands(record)) {
+      SendId& first_id = log_index_.first_unreported_ids[unreported->key_prefix];
+      first_id = std::max(first_id, unreported->first_logged_id);
     } else if (decode_settled_commands(record)) {
       log_index_.command_segment_indexes.insert(segment_index_);
     } else if (const auto commands = decode_pending_commands(record)) {

@@ -115,6 +115,8 @@ struct SegmentIndex {
   /// Commands that were `unknown` to an application, and that its endpoint never transmitted.
   std::vector<std::pair<ConnectionKey, CommandRange>> refused_commands;
   std::vector<UnmatchedCommands> unmatched_commands;
+  /// The greatest UnreportedCommands::first_logged_id of each key prefix.
+  std::map<std::uint64_t, SendId> first_unreported_ids;
   std::map<DirectionKey, SendIdsByClient> client_send_ids;
   /// For a robot's connection, the gateway's segments with a RelayedRange of it.
   std::map<LegKey, std::set<std::size_t>> relay_segment_indexes;
