@@ -58,6 +58,20 @@ TEST_F(ClientStateTest, InitialGapOmitsWhatPreviousAttachmentReported) {
                                                      Connected{}, Gap{4, 6}}));
 }
 
+TEST_F(ClientStateTest, RobotsLeaseChangeFollowsCommandsOfPreviousHolder) {
+  ASSERT_EQ(state.add_peer({"gateway"}, true), PeerId{});
+  add_datagram(0, kNever);
+  state.add_event({.detail = LeaseChange{"supervisor"}});
+  add_datagram(1, kNever);
+  EXPECT_EQ(poll_events(), std::vector<EventDetail>{Connected{}});
+  EXPECT_EQ(state.receive_datagram().value().sequence, 0);
+  EXPECT_EQ(poll_events(), std::vector<EventDetail>{LeaseChange{"supervisor"}});
+
+  state.add_event({.detail = LeaseChange{}});
+  state.add_event({.detail = Reset{}});
+  EXPECT_EQ(poll_events(), (std::vector<EventDetail>{LeaseChange{}, Gap{1, 1}, Reset{}}));
+}
+
 TEST_F(ClientStateTest, PlannedResetWaitsForUnreadDatagrams) {
   const Reset reset{ResetReason::drained, true};
   add_datagram(0, kNever);

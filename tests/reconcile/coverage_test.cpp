@@ -268,6 +268,13 @@ TEST_F(CoverageTest, ListsDeliveriesOfDeletedSenderSegmentAsReceived) {
   EXPECT_THAT(resolve_ranges(), ElementsAre("0-30 received"));
 }
 
+TEST_F(CoverageTest, LeavesSegmentThatIsCopiedAgainDuringTheRunUnverified) {
+  const auto segments = write_rotated_run();
+  log_index = index_logs({&directory.get_path(), 1}).value();
+  resize_file(segments.front(), log::kSegmentHeaderSize);
+  EXPECT_THAT(resolve_indexed_ranges(), ElementsAre("0-10 unverified"));
+}
+
 TEST_F(CoverageTest, LeavesSegmentThatIsDeletedDuringTheRunUnverified) {
   const auto segments = write_rotated_run();
   log_index = index_logs({&directory.get_path(), 1}).value();

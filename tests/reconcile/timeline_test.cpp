@@ -78,6 +78,21 @@ TEST_F(TimelineTest, ListsCrashOfRunThatStartedOnFailingDisk) {
   EXPECT_THAT(list_crashes(), testing::SizeIs(1));
 }
 
+TEST_F(TimelineTest, NamesMovedGatewayByItsAddressAtThatTime) {
+  for (const char* address : {"old:7000", "new:7000"}) {
+    ++opened.epoch;
+    ConnectionOpenedRecord robot_record = opened;
+    robot_record.peer_name = address;
+    write_run(Role::robot, kIncidentTime, {.opened = {robot_record}});
+    SimulatedRun run = start_run(Role::gateway);
+    ASSERT_TRUE(run.commit_batch({.opened = {opened}}, kIncidentTime));
+    run.crash();
+  }
+  start_run(Role::gateway).stop();
+  EXPECT_THAT(list_crashes(),
+              ElementsAre(Field(&Entry::gateway, "old:7000"), Field(&Entry::gateway, "new:7000")));
+}
+
 TEST_F(TimelineTest, SortsInTemporaryFilesAsInMemory) {
   // Enough entries for two levels of merges, with equal times, clock steps and counted runs.
   std::mt19937 random{7};

@@ -65,15 +65,36 @@ void ClientState::add_initial_gap(PeerId peer, Epoch epoch, const Gap& gap) {
 
 void ClientState::add_event(Event event) {
   apply_event(event);
-  if (const auto* reset = std::get_if<Reset>(&event.detail);
-      reset != nullptr && reset->is_planned_move && !datagrams_.empty()) {
-    deferred_resets_.push_back({std::move(event), added_datagram_count_});
+  if (std::holds_alternative<Reset>(event.detail) && !follows_datagrams(event)) {
+    release_lease_changes();  // No event follows a connection's Reset.
+  }
+  if (follows_datagrams(event) && !(datagrams_.empty() && deferred_events_.empty())) {
+    deferred_events_.push_back({std::move(event), added_datagram_count_});
   } else if (std::holds_alternative<Connected>(event.detail) &&
              blocked_peers_.erase(event.peer) + blocked_peers_.erase(kDefaultPeer) > 0) {
     events_.push_back({event.peer, event.epoch, Connected{}});
     events_.push_back({event.peer, event.epoch, Writable{}});
   } else {
     events_.push_back(std::move(event));
+  }
+}
+
+// A datagram does not name its operator, so on a robot only the order tells whose command it is.
+bool ClientState::follows_datagrams(const Event& event) const {
+  const auto* const reset = std::get_if<Reset>(&event.detail);
+  return reset != nullptr
+             ? reset->is_planned_move
+             : std::holds_alternative<LeaseChange>(event.detail) && is_gateway(event.peer);
+}
+
+void ClientState::release_lease_changes() {
+  for (std::size_t count = deferred_events_.size(); count > 0; --count) {
+    DeferredEvent deferred = deferred_events_.pop_front();
+    if (std::holds_alternative<LeaseChange>(deferred.event.detail)) {
+      events_.push_back(std::move(deferred.event));
+    } else {
+      deferred_events_.push_back(std::move(deferred));
+    }
   }
 }
 
@@ -184,9 +205,9 @@ void ClientState::discard_datagrams(ConnectionKey connection) {
 }
 
 std::optional<Event> ClientState::poll_event() {
-  while (!deferred_resets_.empty() &&
-         deferred_resets_.front().datagram_count + datagrams_.size() <= added_datagram_count_) {
-    events_.push_back(deferred_resets_.pop_front().event);
+  while (!deferred_events_.empty() &&
+         deferred_events_.front().datagram_count + datagrams_.size() <= added_datagram_count_) {
+    events_.push_back(deferred_events_.pop_front().event);
   }
   // A pending gap waits for the queued events, because one may be its connection's Connected.
   if (events_.empty()) {

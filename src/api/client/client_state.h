@@ -42,7 +42,7 @@ class ClientState {
   [[nodiscard]] std::optional<Datagram> receive_datagram();
   [[nodiscard]] std::optional<Event> poll_event();
   [[nodiscard]] bool has_events() const {
-    return !events_.empty() || !pending_gaps_.empty() || !deferred_resets_.empty();
+    return !events_.empty() || !pending_gaps_.empty() || !deferred_events_.empty();
   }
   [[nodiscard]] bool has_output() const { return !datagrams_.empty() || has_events(); }
 
@@ -61,8 +61,8 @@ class ClientState {
     std::shared_ptr<ipc::ClaimTable> claims;  ///< Null once the datagram is discarded.
   };
 
-  /// The Reset of a planned move, which waits for its connection's queued datagrams.
-  struct DeferredReset {
+  /// An event that waits for the datagrams that were queued before it.
+  struct DeferredEvent {
     Event event;
     std::uint64_t datagram_count = 0;  ///< The value of `added_datagram_count_` at its arrival.
   };
@@ -71,6 +71,9 @@ class ClientState {
   void discard_datagram(QueuedDatagram& datagram);
   void discard_datagrams(ConnectionKey connection);
   [[nodiscard]] Event pop_gap(std::map<ConnectionKey, GapAccumulator>::iterator pending);
+  [[nodiscard]] bool follows_datagrams(const Event& event) const;
+  /// Queues each deferred LeaseChange at once.
+  void release_lease_changes();
   void apply_event(const Event& event);
   void advance_position(ConnectionKey connection, SequenceNumber end);
 
@@ -90,7 +93,7 @@ class ClientState {
   std::set<PeerId> blocked_peers_;
   RingQueue<QueuedDatagram> datagrams_;
   std::uint64_t added_datagram_count_ = 0;
-  RingQueue<DeferredReset> deferred_resets_;
+  RingQueue<DeferredEvent> deferred_events_;
   RingQueue<Event> events_;
   std::vector<std::byte> received_payload_;
   std::vector<std::vector<std::byte>> free_payloads_;

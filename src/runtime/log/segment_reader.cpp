@@ -195,7 +195,10 @@ Result<SegmentDamage> read_segment(const SegmentFile& file, const CommitVisitor&
       .and_then([&](const std::vector<std::byte>& segment) {
         return parse_segment(segment, visitor, file.compute_payload_checksum);
       })
-      .map([&](SegmentDamage damage) {
+      .and_then([&](SegmentDamage damage) -> Result<SegmentDamage> {
+        if (file.header && damage.end_offset + damage.torn_size < file.size) {
+          return make_error(ErrorCode::not_found, "the file has shrunk while it was read");
+        }
         // Its writer has synced every frame, so no crash explains a torn one.
         if (const std::size_t end_offset = file.size + file.trailing_zero_count;
             file.end == SegmentEnd::finished && damage.end_offset < end_offset) {

@@ -27,7 +27,7 @@ Result<void> EntryCollector::read_segment(const reconcile::InputSegment& segment
   } else if (role_ == log::Role::robot) {
     writer_name_ = names_.get_robot_name(*writer, latest_epochs_[*writer]);
   } else {
-    writer_name_ = names_.gateways.at(*writer);
+    writer_name_ = names_.get_gateway_name(*writer, latest_epochs_[*writer]);
   }
   const auto [worker_index, segment_index] = segment.name;
   has_unmarked_openings_ =
@@ -145,6 +145,9 @@ void EntryCollector::add_opened(WallTime time, const ConnectionOpenedRecord& rec
   if (role_ == log::Role::robot) {
     latest_epochs_[record.robot_key] = record.epoch;
     writer_name_ = name;
+  } else if (Epoch& epoch = latest_epochs_[record.gateway_key]; record.epoch > epoch) {
+    epoch = record.epoch;
+    writer_name_ = names_.get_gateway_name(record.gateway_key, epoch);
   }
   if (!robot_keys_.contains(record.robot_key) || is_other_name(name)) {
     return;
@@ -172,7 +175,8 @@ void EntryCollector::add_entry(ConnectionId connection_id, Entry entry) {
   entry.source = role_;
   if (connection != connections_.end()) {
     entry.robot = names_.get_robot_name(connection->second.robot_key, connection->second.epoch);
-    entry.gateway = names_.gateways.at(connection->second.gateway_key);
+    entry.gateway =
+        names_.get_gateway_name(connection->second.gateway_key, connection->second.epoch);
     entry.epoch = connection->second.epoch;
   } else {
     (role_ == log::Role::robot ? entry.robot : entry.gateway) = writer_name_;

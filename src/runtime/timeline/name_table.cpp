@@ -43,6 +43,11 @@ std::map<std::uint64_t, PublicKey> find_writer_keys(const reconcile::SegmentInde
   return keys;
 }
 
+std::string find_nearest_name(const std::map<Epoch, std::string>& names, Epoch epoch) {
+  const auto later = names.upper_bound(epoch);
+  return (later == names.begin() ? later : std::prev(later))->second;
+}
+
 }  // namespace
 
 std::optional<PublicKey> NameTable::find_writer(const log::SegmentFile& file) const {
@@ -52,11 +57,13 @@ std::optional<PublicKey> NameTable::find_writer(const log::SegmentFile& file) co
 
 std::string NameTable::get_robot_name(const PublicKey& key, Epoch epoch) const {
   const auto names = robots.find(key);
-  if (names == robots.end()) {
-    return to_string(key);
-  }
-  const auto later = names->second.upper_bound(epoch);
-  return (later == names->second.begin() ? later : std::prev(later))->second;
+  return names == robots.end() ? to_string(key) : find_nearest_name(names->second, epoch);
+}
+
+std::string NameTable::get_gateway_name(const PublicKey& key, Epoch epoch) const {
+  const auto names = gateway_addresses.find(key);
+  return names == gateway_addresses.end() ? gateways.at(key)
+                                          : find_nearest_name(names->second, epoch);
 }
 
 path get_state_directory(const log::SegmentFile& file) {
@@ -75,7 +82,7 @@ NameTable build_name_table(const reconcile::SegmentIndex& log_index) {
       names.robots[key.robot_key][key.epoch] = connection.names.robot;
     }
     if (!connection.names.gateway.empty()) {
-      names.gateways.emplace(key.gateway_key, connection.names.gateway);
+      names.gateway_addresses[key.gateway_key][key.epoch] = connection.names.gateway;
       names_by_canonical_key.emplace(log_index.get_canonical_key(key.gateway_key),
                                      connection.names.gateway);
     }
