@@ -27,6 +27,13 @@ constexpr Duration kLifetimeTolerance = 5ms;
 /// The drift and the latency together are one lifetime.
 Duration get_max_drift(Duration lifetime) { return lifetime / 3; }
 
+bool is_playing(GstBaseSrc* element) {
+  GST_OBJECT_LOCK(element);
+  const GstState state = GST_STATE(element);
+  GST_OBJECT_UNLOCK(element);
+  return state == GST_STATE_PLAYING;
+}
+
 }  // namespace
 
 Duration Source::get_latency() const {
@@ -178,7 +185,8 @@ bool Source::has_expired_buffer() const {
 void Source::run_prefetch_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     std::this_thread::sleep_for(kPrefetchInterval);
-    if (display_latency_.load() == 0s) {
+    // In any other state the base time is stale, so a timestamp would be far in the future.
+    if (display_latency_.load() == 0s || !is_playing(element_)) {
       continue;
     }
     // A pipeline that has stalled takes no more frames, so that they do not count as delivered.

@@ -130,6 +130,23 @@ def test_frame_from_before_a_pause_is_not_passed_on(link, pipelines, paused_end)
     assert stale_checksums.isdisjoint(frame.checksum for frame in receiver.frames[frame_count:])
 
 
+def test_restarted_viewer_does_not_use_its_previous_base_time(link, pipelines):
+    sender = pipelines.start_sender(link.robot)
+    receiver = pipelines.start_pipeline(
+        f"mpdgramsrc name=source socket={link.gateway.state_directory} robot=r1 "
+        "! identity name=end ! fakesink sync=true")
+    receiver.wait_for_frames(60)
+    change_state(receiver, Gst.State.READY, Gst.State.PAUSED)
+    sender.wait_for_frames(15)
+    frame_count = len(receiver.frames)
+
+    change_state(receiver, Gst.State.PLAYING)
+
+    wait_until(lambda: len(receiver.frames) > frame_count, "a frame arrives")
+    running_time = receiver.get_element("source").get_current_running_time()
+    assert receiver.frames[frame_count].pts < running_time + Gst.SECOND
+
+
 def test_delay_before_a_selector_does_not_hide_a_pause(link, pipelines):
     receiver = pipelines.start_receiver(link.gateway)
     sender = pipelines.start_sender(
