@@ -19,7 +19,7 @@ Simulated, 0 of 67 moves lack the flag instead of 15, and 0 of 69 instead of 9 w
 
 ## Test
 
-`PlannedMoveTest.SparseRobotWithSlowSecondPathGetsPlannedReset`
+`PlannedMoveTest.SparseRobotWithSlowSecondPathLosesNothing`
 
 ## Cost
 

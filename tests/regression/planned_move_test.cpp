@@ -332,8 +332,7 @@ event = [{{at_s = 3, gateway = 0, action = "drain"}}, {{at_s = 3.06, gateway = 0
   }
 }
 
-/// Checks the resets of 16 rolling restarts, and adds their lost datagrams to `loss_count`.
-void check_sparse_robot_moves(std::uint64_t& loss_count) {
+TEST(PlannedMoveTest, SparseRobotWithSlowSecondPathLosesNothing) {
   const std::string text = R"(duration_s = 12
 robots = 40
 gateways = 2
@@ -348,22 +347,8 @@ event = [{at_s = 3, until_s = 7.5, gateway = 0, action = "drain"},
     const auto report = simulate_scenario(scenario, {.thread_count = 1}).value();
     ASSERT_GT(report.at("takeovers").at("planned_moves"), 10);
     ASSERT_EQ(report.at("takeovers").at("unplanned_resets"), 0);
-    const auto count = report.at("violations").at("planned_move_loss").get<std::uint64_t>();
-    ASSERT_EQ(checker::count_violations(report), count) << checker::format_summary(report);
-    loss_count += count;
+    ASSERT_EQ(checker::count_violations(report), 0) << checker::format_summary(report);
   }
-}
-
-TEST(PlannedMoveTest, SparseRobotWithSlowSecondPathGetsPlannedReset) {
-  std::uint64_t loss_count = 0;
-  check_sparse_robot_moves(loss_count);
-}
-
-TEST(PlannedMoveTest, SparseRobotWithSlowSecondPathLosesNothing) {
-  std::uint64_t loss_count = 0;
-  ASSERT_NO_FATAL_FAILURE(check_sparse_robot_moves(loss_count));
-  expect_known_issue("A datagram can be lost shortly after a planned move", loss_count == 0,
-                     fmt::format("{} lost", loss_count));
 }
 
 TEST(PlannedMoveTest, CrashDuringDrainIsReportedWithinOneSecond) {
@@ -637,16 +622,28 @@ TEST(PlannedMoveTest, LostCommandDelaysSuccessorsOnlyUntilOldDownlinkEnds) {
       100);
 }
 
+/// Returns an event in which the operator's leg loses everything for 20 ms.
+std::string format_burst_loss(int start_ms) {
+  return fmt::format(
+      "{{at_s = {:.2f}, until_s = {:.2f}, operator = 'driver', direction = 'up', "
+      "loss_percent = 100}},",
+      start_ms / 1000.0, (start_ms + 20) / 1000.0);
+}
+
 TEST(PlannedMoveTest, BurstLossOnOperatorLegCausesShortGap) {
+  for (int start_ms = 3020; start_ms <= 3100; start_ms += 20) {
+    EXPECT_LT(measure_command_gap_in_lossy_move(24, format_burst_loss(start_ms)), 120) << start_ms;
+  }
+}
+
+// The long gaps are at robots that do not move.
+TEST(OpenRelayIssueTest, PeriodicBurstLossOnOperatorLegCausesShortGaps) {
   std::string outages;
   for (int start_ms = 3000; start_ms < 4000; start_ms += 110) {
-    outages += fmt::format(
-        "{{at_s = {:.2f}, until_s = {:.2f}, operator = 'driver', direction = 'up', "
-        "loss_percent = 100}},",
-        start_ms / 1000.0, (start_ms + 20) / 1000.0);
+    outages += format_burst_loss(start_ms);
   }
   const double gap_ms = measure_command_gap_in_lossy_move(24, outages);
-  expect_known_issue("A burst of loss pauses commands in a planned move", gap_ms < 120,
+  expect_known_issue("Periodic loss can pass for a policer", gap_ms < 120,
                      fmt::format("a gap of {} ms", gap_ms));
 }
 

@@ -33,7 +33,7 @@ void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   new_id_ = new_id;
   is_finished_ = false;
   is_overlapping_ = relay_delay_ > Duration{};
-  probe_time_ = kNever;
+  probe_time_ = probe_timeout_ = kNever;
   const endpoint::Session& old_session = *sessions_.find_session(old_id);
   const connection::Connection& old_connection = old_session.get_connection();
   const auto permission = old_connection.get_departure_permission().value_or(wire::MoveTiming{});
@@ -90,14 +90,11 @@ void Handover::update_state(TimePoint now) {
   const endpoint::Session* old_session = sessions_.find_session(old_id_);
   const endpoint::Session* new_session = sessions_.find_session(new_id_);
   if (old_session == nullptr || new_session == nullptr ||
-      (uplink_hold_.is_active() && has_old_gateway_failed(now, *old_session, *new_session))) {
+      has_old_gateway_failed(now, *old_session, *new_session)) {
     finish(now);
-  } else if (!uplink_hold_.is_active() && !old_session->is_reachable()) {
-    // A silent gateway reports no outcome. The close of an incomplete move tests whether it has
-    // failed.
-    if (!old_session->is_move_incomplete()) {
-      sessions_.abort_session(now, old_id_, ResetReason::drained);
-    }
+  } else if (!uplink_hold_.is_active() && !old_session->is_reachable() &&
+             !old_session->is_move_incomplete()) {
+    sessions_.abort_session(now, old_id_, ResetReason::drained);  // It reports no more outcomes.
     finish(now);
   } else if (downlink_end_time_ != kNever) {
     update_downlink(now, *old_session, *new_session);
@@ -116,13 +113,19 @@ bool Handover::awaits_old_applications() const {
 bool Handover::has_old_gateway_failed(TimePoint now, const endpoint::Session& old_session,
                                       const endpoint::Session& new_session) {
   if (old_session.is_reachable() || !old_session.is_move_incomplete()) {
-    probe_time_ = kNever;
+    probe_time_ = probe_timeout_ = kNever;
   } else if (probe_time_ == kNever) {
     probe_time_ = now;
-    sessions_.modify_session(now, new_id_,
-                             [&](endpoint::Session& session) { session.probe_peer(now); });
+    probe_timeout_ = now + old_session.get_connection().get_rtt_range().min + kMaxAnswerLateness;
+    for (const ConnectionId id : {old_id_, new_id_}) {
+      sessions_.modify_session(now, id,
+                               [&](endpoint::Session& session) { session.probe_peer(now); });
+    }
+  } else if (now >= probe_timeout_) {
+    probe_timeout_ = kNever;
   }
-  return new_session.get_connection().get_last_answer_time() > probe_time_;
+  return probe_timeout_ == kNever &&
+         new_session.get_connection().get_last_answer_time() > probe_time_;
 }
 
 void Handover::update_downlink(TimePoint now, const endpoint::Session& old_session,
@@ -151,6 +154,7 @@ void Handover::finish(TimePoint now) {
   if (std::exchange(is_finished_, true)) {
     return;
   }
+  probe_timeout_ = kNever;
   if (downlink_end_time_ != kNever) {
     switch_downlink(now);
   }

@@ -40,8 +40,8 @@ class Handover {
   }
   [[nodiscard]] bool is_active() const { return get_next_timeout() != kNever; }
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min(
-        {uplink_hold_.get_next_timeout(), overlap_end_time_, downlink_end_time_, failure_time_});
+    return std::min({uplink_hold_.get_next_timeout(), overlap_end_time_, downlink_end_time_,
+                     failure_time_, probe_timeout_});
   }
 
  private:
@@ -49,8 +49,9 @@ class Handover {
   [[nodiscard]] wire::DownlinkHold plan_downlink(TimePoint now,
                                                  const connection::Connection& old_connection,
                                                  const connection::Connection& new_connection);
-  /// Returns true if the old gateway has not ended its downlink and is unreachable, and the new one
-  /// has since answered a probe, which rules out a coverage gap.
+  /// Returns true if the old gateway has not ended its downlink, is unreachable and has left a
+  /// probe unanswered, and the new one has answered one. That rules out a slow path and a coverage
+  /// gap.
   [[nodiscard]] bool has_old_gateway_failed(TimePoint now, const endpoint::Session& old_session,
                                             const endpoint::Session& new_session);
   void update_downlink(TimePoint now, const endpoint::Session& old_session,
@@ -69,7 +70,8 @@ class Handover {
   bool is_finished_ = true;
   /// Both sessions deliver at once, because the takeover's streams restore the order.
   bool is_overlapping_ = false;
-  TimePoint probe_time_ = kNever;  ///< When has_old_gateway_failed probed the new session.
+  TimePoint probe_time_ = kNever;     ///< When has_old_gateway_failed probed the sessions.
+  TimePoint probe_timeout_ = kNever;  ///< While the old gateway may still answer its probe.
   /// When the robot asks the old gateway to end its downlink at the latest.
   TimePoint overlap_end_time_ = kNever;
   TimePoint downlink_end_time_ = kNever;
