@@ -22,7 +22,7 @@ A run that never could write anything remains unknown.
 
 ## Test
 
-`SubsetTest.TimeRangeOnlyFilters`, `TimelineTest.ListsEachCrashThatPrecedesRunsWithFullDisk`, `TimelineTest.ListsCrashOfRunThatStartedOnFailingDisk` and `TrailerSyncTest.StartOfIdleRunIsSynced`.
+`TimelineTest.TimeRangeHasResetThatFailingDiskDelayed`, `SubsetTest.TimeRangeOnlyFilters`, `TimelineTest.ListsEachCrashThatPrecedesRunsWithFullDisk`, `TimelineTest.ListsCrashOfRunThatStartedOnFailingDisk` and `TrailerSyncTest.StartOfIdleRunIsSynced`.
 
 ## Cost
 

@@ -93,6 +93,22 @@ TEST_F(TimelineTest, NamesMovedGatewayByItsAddressAtThatTime) {
               ElementsAre(Field(&Entry::gateway, "old:7000"), Field(&Entry::gateway, "new:7000")));
 }
 
+TEST_F(TimelineTest, TimeRangeHasResetThatFailingDiskDelayed) {
+  SimulatedRun run = start_run(Role::robot);
+  ASSERT_TRUE(run.commit_batch({.opened = {opened}, .ranges = {make_range(RangeKind::sent, 0, 1)}},
+                               kIncidentTime - 1min));
+  std::optional<log::FileSizeLimit> limit{std::in_place, 0};
+  const auto result = run.commit_batch({.ranges = {make_range(RangeKind::sent, 1, 2)},
+                                        .closed = {{opened.connection_id, ResetReason::timeout}}},
+                                       kIncidentTime);
+  limit.reset();
+  ASSERT_FALSE(result);
+  ASSERT_TRUE(run.commit_batch({}, kIncidentTime + 3h));
+  run.stop();
+  EXPECT_THAT(read_entries(directory.get_path(), {.since = kIncidentTime, .until = kIncidentTime}),
+              ElementsAre(Field(&Entry::kind, "reset")));
+}
+
 TEST_F(TimelineTest, SortsInTemporaryFilesAsInMemory) {
   // Enough entries for two levels of merges, with equal times, clock steps and counted runs.
   std::mt19937 random{7};
