@@ -6,6 +6,14 @@
 #include "core/wire/field_codec.h"
 
 namespace mpdgram::takeover {
+namespace {
+
+std::uint64_t compute_id_digest(std::uint64_t id) {
+  const crypto::Digest digest = crypto::compute_sha256({crypto::to_big_endian(id)});
+  return wire::ByteReader{digest}.read_integer<std::uint64_t>();
+}
+
+}  // namespace
 
 EncodedMessage encode_control_message(const ControlMessage& message) {
   return wire::encode_fields(message);
@@ -25,9 +33,11 @@ Result<ControlMessage, Unsupported> decode_control_message(Payload bytes) {
 }
 
 std::uint64_t get_lease_id_digest(LeaseId lease_id) {
-  const crypto::Digest digest =
-      crypto::compute_sha256({crypto::to_big_endian(static_cast<std::uint64_t>(lease_id))});
-  return wire::ByteReader{digest}.read_integer<std::uint64_t>();
+  return compute_id_digest(static_cast<std::uint64_t>(lease_id));
+}
+
+std::uint64_t get_instance_digest(InstanceId instance) {
+  return compute_id_digest(static_cast<std::uint64_t>(instance));
 }
 
 StreamId get_stream_id(std::string_view robot_name, InstanceId instance) {

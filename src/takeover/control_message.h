@@ -95,13 +95,23 @@ struct SubstreamProgress {
   SubstreamId substream = 0;
   std::uint64_t expired_end = 0;      ///< The deadlines of all lower indices have passed.
   std::uint32_t unexpired_count = 0;  ///< Of the datagrams from that index.
+  /// While a robot's lease is held, either the first index since the holder has subscribed to the
+  /// channel, or the flag that it has not.
+  std::optional<std::uint64_t> holder_start;
+  bool is_unread = false;
   wire::UnknownFields unknown_fields;
 
+  [[nodiscard]] std::uint64_t get_end() const { return expired_end + unexpired_count; }
   [[nodiscard]] bool is_valid() const { return substream > 0 && expired_end <= kMaxStreamIndex; }
   using Fields = wire::FieldList<wire::Field<1, &SubstreamProgress::substream>,
                                  wire::Field<2, &SubstreamProgress::expired_end>,
-                                 wire::Field<3, &SubstreamProgress::unexpired_count>>;
+                                 wire::Field<3, &SubstreamProgress::unexpired_count>,
+                                 wire::Field<4, &SubstreamProgress::holder_start>,
+                                 wire::Field<5, &SubstreamProgress::is_unread>>;
 };
+
+/// Limits the size of a request or a status. If a stream has more substreams, they take turns.
+inline constexpr std::size_t kMaxProgressCount = 64;
 
 /// A random identifier of one takeover of one robot.
 enum class LeaseId : std::uint64_t {};
@@ -116,6 +126,7 @@ enum class LeaseId : std::uint64_t {};
 [[nodiscard]] std::uint64_t get_lease_id_digest(LeaseId lease_id);
 /// A random identifier of one run of a robot's process.
 enum class InstanceId : std::uint64_t {};
+[[nodiscard]] std::uint64_t get_instance_digest(InstanceId instance);
 /// Identifies a state directory's location on one host, from its boot to its shutdown.
 enum class InstallationId : std::uint64_t {};
 
@@ -148,6 +159,21 @@ constexpr wire::EnumRange<LeaseAction> get_enum_range(LeaseAction /*value*/) {
   return {.last = LeaseAction::renew};
 }
 
+/// Names the takeover whose commands a request counts. It has only digests, because a gateway
+/// forwards it also to a robot that may not learn the IDs.
+struct CommandSummary {
+  std::uint64_t lease_id_digest = 0;
+  std::uint64_t instance_digest = 0;  ///< Of the instance that the takeover has first requested.
+  Milliseconds remaining_lifetime{};  ///< Until the latest deadline of its commands.
+  bool is_closure = false;            ///< No further command follows. The robot confirms that.
+  wire::UnknownFields unknown_fields;
+
+  using Fields = wire::FieldList<wire::Field<1, &CommandSummary::lease_id_digest>,
+                                 wire::Field<2, &CommandSummary::instance_digest>,
+                                 wire::Field<3, &CommandSummary::remaining_lifetime>,
+                                 wire::Field<4, &CommandSummary::is_closure>>;
+};
+
 /// What an operator knows of both directions of its takeover.
 struct OperatorState {
   /// The deadlines of this many of the lease's first commands have passed.
@@ -159,13 +185,15 @@ struct OperatorState {
   bool has_queued_commands = false;  ///< The request may have passed the end of a batch.
   bool is_searching = false;  ///< The robot may be at a gateway that the operator cannot reach.
   std::vector<SubstreamProgress> progress;  ///< Of the commands.
+  std::optional<CommandSummary> summary;    ///< From the first `acquire` on.
   wire::UnknownFields unknown_fields;
 
   using Fields = wire::FieldList<
       wire::Field<1, &OperatorState::expired_command_count>,
       wire::Field<2, &OperatorState::robot_epoch>, wire::Field<3, &OperatorState::reader_version>,
       wire::Field<4, &OperatorState::has_queued_commands>,
-      wire::Field<5, &OperatorState::is_searching>, wire::Field<8, &OperatorState::progress>>;
+      wire::Field<5, &OperatorState::is_searching>, wire::Field<8, &OperatorState::progress>,
+      wire::Field<9, &OperatorState::summary>>;
 };
 
 /// An operator's subscription to one robot. It is idempotent, and repeated.
@@ -193,6 +221,8 @@ struct LeaseRequest {
   bool is_observing = false;  ///< It reads `read_channels` also while it does not hold the lease.
   std::vector<ChannelId> command_channels;   ///< On which an observer reads the holder's commands.
   std::vector<ChannelId> observed_channels;  ///< Set by the gateway to those of all its observers.
+  /// Set by the gateway if a datagram of its applications may follow on the robot's connection.
+  bool has_application_datagrams = false;
   wire::UnknownFields unknown_fields;
 
   [[nodiscard]] bool is_valid() const { return name.empty() || is_peer_name(name); }
@@ -206,13 +236,26 @@ struct LeaseRequest {
       wire::Field<14, &LeaseRequest::gateway_age>, wire::Field<15, &LeaseRequest::state>,
       wire::Field<16, &LeaseRequest::capabilities>, wire::Field<17, &LeaseRequest::is_observing>,
       wire::Field<18, &LeaseRequest::command_channels>,
-      wire::Field<19, &LeaseRequest::observed_channels>>;
+      wire::Field<19, &LeaseRequest::observed_channels>,
+      wire::Field<65, &LeaseRequest::has_application_datagrams>>;
 };
 
 enum class LeaseEndReason : std::uint8_t { unknown, released, expired, preempted };
 constexpr wire::EnumRange<LeaseEndReason> get_enum_range(LeaseEndReason /*value*/) {
   return {.last = LeaseEndReason::preempted, .fallback = LeaseEndReason::unknown};
 }
+
+/// What a robot knows of the commands of one lease, for their observers.
+struct LeaseProgress {
+  std::uint32_t term = 0;
+  std::uint64_t lease_id_digest = 0;
+  std::vector<SubstreamProgress> progress;
+  wire::UnknownFields unknown_fields;
+
+  using Fields = wire::FieldList<wire::Field<1, &LeaseProgress::term>,
+                                 wire::Field<2, &LeaseProgress::lease_id_digest>,
+                                 wire::Field<3, &LeaseProgress::progress>>;
+};
 
 /// A robot's answer to every LeaseRequest. It also starts each connection of a leased or observed
 /// robot. It describes the latest lease, even if that has ended.
@@ -242,6 +285,7 @@ struct LeaseStatus {
   std::vector<ChannelId> observed_channels;
   std::vector<SubstreamProgress> progress;  ///< Of the robot's datagrams.
   /// Set by the gateway, for an observer of commands, to that of the holder's latest request.
+  /// `lease_progress` replaces it.
   std::vector<SubstreamProgress> command_progress;
   /// By how much the sequence numbers that the applications see are ahead of the connection's.
   std::uint32_t sequence_excess = 0;
@@ -252,6 +296,11 @@ struct LeaseStatus {
   std::optional<LinkQuality> link_quality;  ///< Twice a second, and when a path fails or returns.
   /// Set by the gateway in place of `lease_id`, for another key with the name `operator_name`.
   std::uint64_t lease_id_digest = 0;
+  /// Of the latest lease, and of recent ones in turn.
+  std::vector<LeaseProgress> lease_progress;
+  /// The digest of the closure that this status confirms, or 0. Release 0.5.0 has neither this
+  /// nor `lease_progress`.
+  std::optional<std::uint64_t> closed_lease_digest;
   wire::UnknownFields unknown_fields;
 
   [[nodiscard]] bool is_valid() const {
@@ -269,6 +318,8 @@ struct LeaseStatus {
       wire::Field<18, &LeaseStatus::first_epoch>, wire::Field<19, &LeaseStatus::progress>,
       wire::Field<20, &LeaseStatus::command_progress>,
       wire::Field<21, &LeaseStatus::sequence_excess>, wire::Field<24, &LeaseStatus::link_quality>,
+      wire::Field<25, &LeaseStatus::lease_progress>,
+      wire::Field<26, &LeaseStatus::closed_lease_digest>,
       wire::Field<64, &LeaseStatus::lease_id_digest>>;
 };
 

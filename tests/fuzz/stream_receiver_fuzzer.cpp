@@ -40,13 +40,14 @@ class Harness {
   TimePoint now_{std::chrono::hours{1}};
   std::array<SequenceNumber, 4> next_indices_{};  ///< By channel.
   std::uint64_t reported_count_ = 0;
-  StreamReceiver receiver_{[this](const Delivery& delivery) {
-                             require(now_ <= delivery.deadline);
-                             require(std::exchange(next_indices_.at(delivery.channel),
-                                                   delivery.sequence + 1) <= delivery.sequence);
-                             ++reported_count_;
-                           },
-                           [this](std::uint64_t count) { reported_count_ += count; }};
+  StreamReceiver receiver_{
+      [this](const Delivery& delivery) {
+        require(now_ <= delivery.deadline);
+        require(std::exchange(next_indices_.at(delivery.channel), delivery.sequence + 1) <=
+                delivery.sequence);
+        ++reported_count_;
+      },
+      [this](std::uint64_t count, std::uint64_t /*miss_count*/) { reported_count_ += count; }};
 };
 
 }  // namespace

@@ -35,6 +35,33 @@ class CommandGapTest : public testing::Test {
         host.events, [](const Event& event) { return std::holds_alternative<Gap>(event.detail); });
   }
 
+  [[nodiscard]] std::uint64_t count_gap_datagrams() const {
+    std::uint64_t count = 0;
+    for (const Event& event : host.events) {
+      const auto* const gap = std::get_if<Gap>(&event.detail);
+      count += gap != nullptr ? gap->count : 0;
+    }
+    return count;
+  }
+  /// Gives the lease to the supervisor, whose gateway has not closed its applications' channels.
+  void preempt_lease(LeaseId lease_id) {
+    receive_message(encode_control_message(LeaseRequest{.lease_id = lease_id,
+                                                        .action = LeaseAction::acquire,
+                                                        .instance = kInstance,
+                                                        .is_supervisor = true,
+                                                        .name = "sue",
+                                                        .has_application_datagrams = true}));
+  }
+  /// Receives the closure of the `command_count` commands of `stream`, without the lease ID.
+  void receive_closure(std::string_view name, LeaseId lease_id, std::uint64_t command_count) {
+    LeaseRequest request{
+        .is_supervisor = name == "sue", .command_count = command_count, .name = name};
+    request.state.progress = stream.collect_progress(now, true);
+    request.state.summary = {
+        get_lease_id_digest(lease_id), get_instance_digest(kInstance), {}, true};
+    receive_message(encode_control_message(request));
+  }
+
   TimePoint now = kStart;
   SequenceNumber next_sequence = 0;
   OfflineRobot robot{now};
@@ -97,6 +124,46 @@ TEST_F(CommandGapTest, CommandThatIsLostBeforeFirstMessageOfRestartedRobotHasGap
   now += 20ms;
   receive_message(send_command());
   EXPECT_EQ(count_gaps_after_request(), 1);
+}
+
+TEST_F(CommandGapTest, EachCommandOfPreemptedLeaseIsInOneGap) {
+  receive_message(send_command());
+  (void)send_command();
+  const EncodedMessage late_command = send_command();
+  (void)send_command();
+  preempt_lease(LeaseId{8});
+  receive_message(late_command);
+  receive_closure("bob", kHolderLeaseId, 4);
+  EXPECT_EQ(count_gap_datagrams(), 2);
+  for (int count = 0; count < 2; ++count) {
+    receive_closure("alice", kHolderLeaseId, 4);
+    EXPECT_EQ(count_gap_datagrams(), 3);
+  }
+  EXPECT_EQ(host.deliveries.size(), 1);
+}
+
+TEST_F(CommandGapTest, ClosureCountsAllSubstreamsOfSupervisorThatNeverGotLease) {
+  for (std::uint16_t subchannel = 0; subchannel < 200; ++subchannel) {
+    stream.record_batch(now, RouteId{}, {.subchannel = subchannel}, 1);
+  }
+  now += 20s;
+  for (int count = 0; count < 5; ++count) {
+    receive_closure("sue", LeaseId{8}, 200);
+  }
+  EXPECT_EQ(count_gap_datagrams(), 200);
+}
+
+TEST_F(CommandGapTest, ConnectionHasGapsUntilGatewayHasClosedItsApplicationsChannels) {
+  preempt_lease(LeaseId{8});
+  LeaseRequest renewal{.lease_id = LeaseId{8}, .action = LeaseAction::renew, .name = "sue"};
+  for (const bool has_application_datagrams : {true, false}) {
+    const Gap gap{next_sequence++, 1};
+    renewal.has_application_datagrams = has_application_datagrams;
+    receive_message(encode_control_message(renewal));
+    server.handle_event({{}, 1, gap});
+  }
+  receive_gap();
+  EXPECT_EQ(count_gap_datagrams(), 2);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "takeover/lease/downlink_writer.h"
 
+#include "known_issues/expected_failure.h"
 #include "takeover/offline_robot.h"
 #include "takeover/support.h"
 
@@ -54,6 +55,15 @@ TEST_F(DownlinkWriterTest, DeliversNothingAfterEndOfNewerConnection) {
   writer.end_connection(2);
   writer.write_command(make_delivery(1, 7), "alice");
   EXPECT_THAT(host.positions, ElementsAre(Position{2, 0}));
+}
+
+TEST_F(DownlinkWriterTest, GatewayDatagramKeepsItsNumberAfterGapOfCommands) {
+  writer.write_gateway_datagram(now, make_delivery(2, 0), "g");
+  writer.write_gap(0, {0, 1}, "alice");
+  writer.write_gateway_datagram(now, make_delivery(2, 1), "g");
+  expect_known_issue("A gateway's datagram can have a higher sequence number than its outcome",
+                     host.positions.back() == Position{2, 1},
+                     fmt::format("it has number {}", host.positions.back().second));
 }
 
 }  // namespace

@@ -377,13 +377,25 @@ TEST_F(LeaseClientTest, FailsIfSupervisorHasComeAndGone) {
 
 TEST_F(LeaseClientTest, RepeatsReleaseUntilRobotConfirms) {
   client.handle_status(kStart, kStart, kHeldByAlice);
-  client.release_lease(kStart);
+  client.release_lease(kStart, kStart);
   client.handle_status(kStart, kStart, kHeldByAlice);
   EXPECT_FALSE(client.is_holder());
   EXPECT_EQ(client.get_action(), LeaseAction::release);
   client.handle_status(kStart, kStart, {});
   EXPECT_TRUE(client.is_finished());
   EXPECT_EQ(failure, "");
+}
+
+TEST_F(LeaseClientTest, StatusFromBeforeAcquisitionConfirmsNoRelease) {
+  LeaseStatus status = kHeldByBob;
+  status.closed_lease_digest = 0;
+  client.start_acquiring(InstanceId{1});
+  client.release_lease(kStart, kStart);
+  client.handle_status(kStart, kStart, status);
+  EXPECT_FALSE(client.is_finished());
+  status.closed_lease_digest = get_lease_id_digest(kAliceRequest.lease_id);
+  client.handle_status(kStart, kStart, status);
+  EXPECT_FALSE(client.needs_requests());
 }
 
 }  // namespace

@@ -268,8 +268,63 @@ TEST_F(OperatorStationTest, SecondRobotAtSkippedGatewayEndsTakeover) {
   receive_own_lease(kFirst);
   ASSERT_TRUE(send_command(kFirst));
   receive_status(kFirst, {}, 3);
+  run_tick();  // Both answer the next request.
+  receive_own_lease(kFirst);
+  receive_status(kFirst, {}, 3);
   EXPECT_FALSE(send_command(kFirst));
   EXPECT_THAT(get_access(kFirst).error, HasSubstr("two running robots"));
+}
+
+TEST_F(OperatorStationTest, SuccessorAtSkippedGatewayIsNoDuplicate) {
+  acquire_lease(kFirst);
+  answer_lookup(kFirst, 3);
+  run_tick();
+  receive_own_lease(kFirst);
+  for (int count = 0; count < 40; ++count) {
+    run_tick();
+    receive_status(kFirst, {}, 3);
+  }
+  EXPECT_THAT(list_events<AccessChange>(kFirst).back().error, HasSubstr("its host has rebooted"));
+}
+
+TEST_F(OperatorStationTest, FailureNamesFullGateway) {
+  for (std::uint32_t link = 0; link < kGatewayCount; ++link) {
+    station.handle_event({PeerId{link}, 1, Reset{ResetReason::timeout}});
+  }
+  station.handle_event({PeerId{2}, 2, Rejected{RejectionReason::full}});
+  acquire_lease(kFirst);
+  station.handle_tick(now += 6s);
+  EXPECT_THAT(list_events<AccessChange>(kFirst).back().error, HasSubstr("gateway g is full"));
+}
+
+TEST_F(OperatorStationTest, RepeatsReleaseUnseenByApplicationsUntilRobotConfirmsClosure) {
+  drive_robot(kFirst);
+  station.release_lease();
+  station.handle_tick(now += 20s);
+  EXPECT_EQ(get_access(kFirst), AccessChange{});
+  const std::size_t event_count = host.events.size();
+  for (const std::uint64_t digest : {std::uint64_t{}, get_lease_id_digest(get_lease_id(kFirst))}) {
+    endpoint.messages.clear();
+    station.handle_tick(now += 1s);
+    EXPECT_THAT(take_requests(kFirst), testing::Contains(Pair(1, LeaseAction::release)));
+    receive_status(kFirst, {.closed_lease_digest = digest});
+  }
+  run_tick();
+  EXPECT_THAT(station.get_robots(), IsEmpty());
+  EXPECT_EQ(host.events.size(), event_count);
+}
+
+TEST_F(OperatorStationTest, ReturningReaderHasNoGapForUnreadDatagrams) {
+  drive_robot(kFirst);
+  std::uint64_t end = 0;
+  for (const bool is_read : {true, false, false, true}) {
+    host.read_channels[1] = is_read;
+    receive_status(kFirst, {.lease_id = get_lease_id(kFirst),
+                            .remaining_time = 3s,
+                            .operator_name = "a",
+                            .progress = {{get_substream_id(1), end += 500}}});
+  }
+  EXPECT_THAT(list_events<Gap>(kFirst), IsEmpty());
 }
 
 TEST_F(OperatorStationTest, SecondRobotThatStartsLaterDoesNotEndTakeover) {

@@ -303,5 +303,21 @@ TEST_F(ObserverTest, RepeatsResetOfRobotThatHasLeftTheDirectory) {
               ElementsAre(testing::FieldsAre(1, Reset{ResetReason::timeout}, "r1")));
 }
 
+TEST_F(ObserverTest, GetsCommandOfSupervisorOnceRobotHasNamedItsTerm) {
+  LeaseRequest observation = make_observation();
+  observation.command_channels = {0};
+  start_observing(kAliceHoldsLease, observation);
+  receive_message(kSupervisor, make_acquisition(LeaseId{8}));
+  receive_message(kSupervisor, Command{LeaseId{8}, 0, {}, to_payload("stop")});
+  EXPECT_THAT(operator_side.list_messages<RelayedDatagram>(), IsEmpty());
+  receive_message(kRobot, LeaseStatus{.term = 4,
+                                      .lease_id = LeaseId{8},
+                                      .remaining_time = 3s,
+                                      .is_supervisor = true,
+                                      .operator_name = "sue"});
+  EXPECT_THAT(operator_side.list_messages<RelayedDatagram>(),
+              ElementsAre(testing::Field(&RelayedDatagram::command_term, 5)));
+}
+
 }  // namespace
 }  // namespace mpdgram::takeover

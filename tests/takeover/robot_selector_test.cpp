@@ -75,5 +75,15 @@ TEST_F(RobotSelectorTest, KeepsSelectionAmongManyInstances) {
   EXPECT_EQ(selector.get_selected_instance(), kOriginal.instance);
 }
 
+TEST_F(RobotSelectorTest, DuplicateReplacesRobotOnlyWhileThatIsRevoked) {
+  receive_answers({kOriginal, kClone}, 1s);
+  selector.record_revocation();
+  receive_answers({kOriginal, kClone}, 1s);  // Another gateway still admits it.
+  receive_answers({kClone}, 4s);
+  EXPECT_FALSE(selector.is_replaced());
+  selector.record_revocation();
+  EXPECT_TRUE(selector.is_replaced());
+}
+
 }  // namespace
 }  // namespace mpdgram::takeover

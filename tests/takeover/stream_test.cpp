@@ -43,13 +43,16 @@ class StreamTest : public testing::Test {
 
   TimePoint now = kStart;
   std::vector<std::string> output;
+  std::uint64_t total_miss_count = 0;
   StreamSender sender;
-  StreamReceiver receiver{
-      [this](const Delivery& delivery) {
-        EXPECT_LE(now, delivery.deadline);
-        output.push_back(to_text(delivery.payload));
-      },
-      [this](std::uint64_t count) { output.push_back(fmt::format("gap {}", count)); }};
+  StreamReceiver receiver{[this](const Delivery& delivery) {
+                            EXPECT_LE(now, delivery.deadline);
+                            output.push_back(to_text(delivery.payload));
+                          },
+                          [this](std::uint64_t count, std::uint64_t miss_count) {
+                            total_miss_count += miss_count;
+                            output.push_back(fmt::format("gap {}", count));
+                          }};
 };
 
 TEST_F(StreamTest, LaterDatagramOfSameRouteProvesLoss) {
@@ -226,6 +229,44 @@ TEST_F(StreamTest, UnexpectedChannelHasGapsOnlyBetweenItsDatagrams) {
   EXPECT_THAT(output, ElementsAre("1:3", "gap 3", "1:7"));
 }
 
+TEST_F(StreamTest, HolderHasGapForFirstDatagramIfFirstProgressIsLostToo) {
+  receiver.reset_stream({});
+  send_batch(kOldRoute, 5, kCommandOptions);
+  sender.set_holder_channels(~ChannelSet{});
+  send_datagram(kOldRoute);
+  receive_datagram(send_datagram(kOldRoute));
+  for (int count = 0; count < 2; ++count) {
+    receiver.handle_progress(now, sender.collect_progress(now), ~ChannelSet{}, true);
+  }
+  EXPECT_THAT(output, ElementsAre("1:6", "gap 1"));
+}
+
+TEST_F(StreamTest, DatagramsBeforeSubscriptionReachesSourceAreNoMisses) {
+  receiver.reset_stream({});
+  sender.set_holder_channels(ChannelSet{});
+  send_datagram(kOldRoute);
+  receiver.handle_progress(now, sender.collect_progress(now));
+  send_batch(kOldRoute, 5, kCommandOptions);
+  sender.set_holder_channels(~ChannelSet{});
+  receiver.handle_progress(now, sender.collect_progress(now));
+  send_datagram(kOldRoute);
+  receive_datagram(send_datagram(kOldRoute));
+  EXPECT_THAT(output, ElementsAre("gap 6", "1:7"));
+  EXPECT_EQ(total_miss_count, 1);
+}
+
+TEST_F(StreamTest, NewSubscriberOfManySubstreamsHasNoGapForTheirPast) {
+  receiver.reset_stream({});
+  for (std::uint16_t subchannel = 0; subchannel < 200; ++subchannel) {
+    send_datagram(kOldRoute, {.channel = 1, .subchannel = subchannel});
+  }
+  for (int count = 0; count < 8; ++count) {
+    now += 200ms;
+    receiver.handle_progress(now, sender.collect_progress(now));
+  }
+  EXPECT_THAT(output, IsEmpty());
+}
+
 TEST_F(StreamTest, HeldDatagramsAreGapOfReplacedStream) {
   send_datagram(kOldRoute);
   receive_datagram(send_datagram(kNewRoute));
@@ -269,7 +310,7 @@ TEST(RobotStreamTest, FollowsInstanceAndTerm) {
         output.push_back(fmt::format("{}{}", direction == Direction::commands ? "command " : "",
                                      to_text(delivery.payload)));
       },
-      [&](Direction /*direction*/, std::uint64_t count) {
+      [&](Direction /*direction*/, std::uint64_t count, std::uint64_t /*miss_count*/) {
         output.push_back(fmt::format("gap {}", count));
       }};
   const auto receive_datagram = [&](std::string_view robot_name, std::uint64_t command_term,

@@ -182,7 +182,7 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
     station_.handle_tick(now);
     flush_output();
     const auto has_lease = [](const auto& entry) {
-      return entry.second.get_access().lease != AccessState::none;
+      return entry.second.get_access().lease != AccessState::none || entry.second.delays_exit();
     };
     if ((is_stopping_ || has_one_robot_) &&
         std::ranges::none_of(station_.get_robots(), has_lease) &&

@@ -4,25 +4,49 @@
 
 namespace mpdgram::takeover {
 
+bool DownlinkWriter::hold_command(TimePoint now, const Delivery& delivery) {
+  return resume_command_ && hold_delivery(delivery, {}, now + (delivery.deadline - now) / 2);
+}
+
+void DownlinkWriter::write_command(Delivery delivery, std::string_view operator_name) {
+  if (resume_command_ && written_epoch_ != epoch_ && awaits_old_applications(delivery.epoch)) {
+    std::tie(delivery.epoch, delivery.sequence) = Position{};
+  }
+  write_delivery(std::move(delivery), operator_name, Source::operator_station);
+}
+
 void DownlinkWriter::write_gateway_datagram(TimePoint now, const Delivery& delivery,
                                             std::string_view gateway_name) {
-  if (delivery.epoch < epoch_ ||
-      (held_.empty() && (gateway_epoch_ == epoch_ || !robot_.awaits_old_applications()))) {
+  if (hold_delivery(delivery, gateway_name, delivery.deadline - kReadMargin)) {
+    handle_timeout(now);
+  } else {
     write_in_order(delivery, gateway_name, false);
-    return;
+  }
+}
+
+bool DownlinkWriter::hold_delivery(const Delivery& delivery, std::string_view gateway_name,
+                                   TimePoint due_time) {
+  if (delivery.epoch < epoch_ || (held_.empty() && !awaits_old_applications(delivery.epoch))) {
+    return false;
   }
   held_.push_back({.value = {HeldDelivery{delivery}, std::string{gateway_name}},
-                   .deadline = delivery.deadline - kReadMargin});
-  handle_timeout(now);
+                   .channel = delivery.channel == kControlChannel ? 1U : 0U,
+                   .deadline = due_time});
+  return true;
 }
 
 void DownlinkWriter::handle_timeout(TimePoint now) {
-  if (held_.empty() || (held_.get_earliest_deadline() > now && robot_.awaits_old_applications() &&
-                        held_[0].value.first.epoch == epoch_)) {
-    return;
-  }
-  while (auto held = held_.pop_due(kNever)) {
-    write_in_order(held->first, held->second, now > held->first.deadline);
+  while (!held_.empty()) {
+    const auto held =
+        held_.pop_due(awaits_old_applications(held_[0].value.first.epoch) ? now : kNever);
+    if (!held) {
+      return;
+    }
+    if (held->first.channel == kControlChannel) {
+      resume_command_(held->first);
+    } else {
+      write_in_order(held->first, held->second, now > held->first.deadline);
+    }
   }
 }
 

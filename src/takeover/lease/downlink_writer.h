@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 
 #include "base/deadline_queue.h"
@@ -13,18 +14,26 @@ namespace mpdgram::takeover {
 /// Everything keeps its connection's numbers if they are still unused, as they always are without a
 /// takeover. But a command that was lost before the robot's leg has none, a command may wait while
 /// later datagrams pass, and in a planned move a driven robot receives from both gateways at once.
+/// A datagram of a gateway's application always keeps its peer and its epoch.
 class DownlinkWriter {
  public:
   using Position = std::pair<Epoch, SequenceNumber>;
 
-  DownlinkWriter(const api::InternalRobot& robot, Host& host) : robot_(robot), host_(host) {}
+  /// Takes a Command message that has waited. It is empty unless a gateway's applications may send
+  /// during a lease, so that no command waits for them.
+  using CommandHandler = std::function<void(const Delivery&)>;
+
+  DownlinkWriter(const api::InternalRobot& robot, Host& host, CommandHandler resume_command = {})
+      : robot_(robot), host_(host), resume_command_(std::move(resume_command)) {}
 
   void start_connection(PeerId peer, Epoch epoch) { connections_[epoch_ = epoch] = {peer}; }
   void end_connection(Epoch epoch) { connections_.erase(epoch); }
 
-  void write_command(const Delivery& delivery, std::string_view operator_name) {
-    write_delivery(delivery, operator_name, Source::operator_station);
-  }
+  /// Returns true if the Command message `delivery` from the new gateway waits as a datagram of
+  /// that gateway's applications does, for at most half of its remaining lifetime.
+  [[nodiscard]] bool hold_command(TimePoint now, const Delivery& delivery);
+  /// A command that can wait no longer takes a number of the old connection.
+  void write_command(Delivery delivery, std::string_view operator_name);
   /// Takes a datagram of a gateway's application. That has no stream, so one from the new gateway
   /// waits for InternalRobot::awaits_old_applications, but not until it is late.
   void write_gateway_datagram(TimePoint now, const Delivery& delivery,
@@ -46,6 +55,12 @@ class DownlinkWriter {
     SequenceNumber next_sequence = 0;
   };
 
+  /// Returns true if `epoch` is the newest, and a datagram of an older one may still be delivered.
+  [[nodiscard]] bool awaits_old_applications(Epoch epoch) const {
+    return epoch == epoch_ && gateway_epoch_ != epoch_ && robot_.awaits_old_applications();
+  }
+  /// Returns false if `delivery` need not wait, for the old gateway or behind a held one.
+  bool hold_delivery(const Delivery& delivery, std::string_view gateway_name, TimePoint due_time);
   void write_in_order(const Delivery& delivery, std::string_view gateway_name, bool is_late);
   /// A held datagram may be due inside the other source's batch, whose rest then becomes a gap.
   void write_delivery(Delivery delivery, std::string_view sender_name, Source source);
@@ -56,6 +71,7 @@ class DownlinkWriter {
 
   const api::InternalRobot& robot_;
   Host& host_;
+  CommandHandler resume_command_;
   Epoch epoch_ = 0;                          ///< Of the newest connection.
   std::map<Epoch, Connection> connections_;  ///< Those that have not ended.
   Epoch written_epoch_ = 0;                  ///< Of the latest allocation.

@@ -33,8 +33,7 @@ LeaseServer::LeaseServer(LeaseServerConfig config, api::InternalRobot& robot, Ho
           [this](const EventRecord& record) { robot_.record_event(std::nullopt, record); }) {
   if (stored_lease_) {
     lease_.restore_lease(robot_.get_time(), *stored_lease_);
-    commands_.reset_stream({});
-    is_stream_inherited_ = true;
+    commands_.inherit_lease(*stored_lease_);
   }
 }
 
@@ -59,7 +58,9 @@ void LeaseServer::handle_delivery(const Delivery& delivery) {
     return;
   }
   if (const auto* command = std::get_if<Command>(&*message)) {
-    handle_command(now, delivery, *command);
+    if (!writer_.hold_command(now, delivery)) {
+      handle_command(now, delivery, *command);
+    }
     return;
   }
   delivery.receipt.confirm();
@@ -70,24 +71,24 @@ void LeaseServer::handle_delivery(const Delivery& delivery) {
   }
 }
 
+void LeaseServer::resume_command(const Delivery& delivery) {
+  handle_command(robot_.get_time(), delivery,
+                 std::get<Command>(decode_control_message(delivery.payload).value_or(Command{})));
+}
+
 void LeaseServer::handle_command(TimePoint now, const Delivery& delivery, const Command& command) {
   const bool is_admitted = lease_.admit_command(now, command);
   recorder_.handle_command(command, delivery.receipt, is_admitted);
-  if (!is_admitted) {
-    drop_command(delivery);
-    return;
+  // A gateway forwards only a supervisor's commands before it knows of their lease.
+  if (is_admitted && !lease_.is_held_by_supervisor(now)) {
+    exclusive_starts_.try_emplace(delivery.epoch, delivery.sequence);
   }
-  if (std::exchange(is_stream_inherited_, false) && command.number > 0) {
-    writer_.write_gap(0, {0, 1}, get_holder_name());  // For those that the restart may have lost.
-  }
-  Delivery unwrapped = delivery;
-  unwrapped.payload = command.payload;
-  commands_.insert_datagram(now, command.header, std::move(unwrapped));
+  commands_.insert_command(now, command, delivery, is_admitted);
 }
 
-/// The lease may have expired while the command has waited.
-void LeaseServer::write_command(const Delivery& delivery) {
-  if (!lease_.is_held(robot_.get_time())) {
+/// The lease may have ended while the command has waited.
+void LeaseServer::write_command(LeaseId lease_id, const Delivery& delivery) {
+  if (!lease_.admit_command(robot_.get_time(), {lease_id})) {
     drop_command(delivery);
     return;
   }
@@ -96,19 +97,27 @@ void LeaseServer::write_command(const Delivery& delivery) {
 }
 
 void LeaseServer::handle_timeout(TimePoint now) {
-  if (commands_.get_next_timeout() != kNever && robot_.has_old_downlink_ended()) {
-    commands_.abandon_other_routes(now);
-  }
-  commands_.handle_timeout(now);
   writer_.handle_timeout(now);
+  StreamReceiver& stream = commands_.get_stream();
+  if (stream.get_next_timeout() != kNever && robot_.has_old_downlink_ended()) {
+    stream.abandon_other_routes(now);
+  }
+  stream.handle_timeout(now);
+}
+
+bool LeaseServer::can_have_gateway_datagram(TimePoint now, Epoch epoch, const Gap& gap) const {
+  const auto start = exclusive_starts_.find(epoch);
+  return !lease_.is_held(now) || !config_.lease.exempt_channels.empty() ||
+         start == exclusive_starts_.end() ||
+         gap.first_sequence < start->second.value_or(UINT64_MAX);
 }
 
 void LeaseServer::handle_event(const Event& event) {
   const TimePoint now = robot_.get_time();
   const std::string& gateway_name = robot_.get_peer(event.peer)->name;
   if (const auto* gap = std::get_if<Gap>(&event.detail)) {
-    // The stream has its own gaps, and a lost control message is none.
-    if (!lease_.is_held(now) || !config_.lease.exempt_channels.empty()) {
+    // The ledger has the gaps of the commands, and a lost control message is none.
+    if (can_have_gateway_datagram(now, event.epoch, *gap)) {
       writer_.write_gap(event.epoch, *gap, gateway_name);
     }
     return;
@@ -146,9 +155,10 @@ void LeaseServer::handle_connected(TimePoint now, const Event& event) {
 
 void LeaseServer::handle_reset(TimePoint now, Epoch epoch, const Reset& reset) {
   // No datagram may follow its connection's Reset, and none need wait for that connection.
-  commands_.flush_datagrams(now);
   writer_.handle_timeout(now);
+  commands_.get_stream().flush_datagrams(now);
   writer_.end_connection(epoch);
+  exclusive_starts_.erase(epoch);
   is_connected_ = is_connected_ && epoch != epoch_;
   if (!reset.is_planned_move) {
     uplink_.abandon_other_routes(is_connected_ ? get_route() : RouteId{});
@@ -164,6 +174,7 @@ void LeaseServer::handle_tick(TimePoint now) {
   detect_pause(now);
   apply_lease_change(now);
   moves_.update_state(now);
+  commands_.handle_tick(now);
   if (now >= observation_expiry_) {
     observation_expiry_ = now + kObservationTimeout;
     observed_channels_ = std::exchange(next_observed_channels_, {});
@@ -200,9 +211,9 @@ SendResult LeaseServer::send_batch(Batch batch, SendOptions options) {
   if (is_status_due_ && has_subscribers()) {
     repeat_status(robot_.get_time());
   }
+  const bool is_read_by_holder = uplink_.is_read_by_holder(options.channel);
   const bool is_relayed =
-      (operator_channels_[options.channel] || observed_channels_[options.channel]) &&
-      !is_too_large(batch);
+      (is_read_by_holder || observed_channels_[options.channel]) && !is_too_large(batch);
   if (is_relayed) {
     options.subchannel %= kSubchannelCount;
     options.has_relay_header = true;
@@ -218,10 +229,10 @@ SendResult LeaseServer::send_batch(Batch batch, SendOptions options) {
     uplink_.record_batch(robot_.get_time(), get_route(), options, batch.size());
     pending_outcome_count_ += batch.size();
   }
-  if (operator_channels_[options.channel] && result) {
+  if (is_read_by_holder && result) {
     moves_.record_batch(robot_.get_time(), stream_batch_, options,
                         operator_rate_.value_or(SendRate{}));
-  } else if (operator_channels_[options.channel]) {  // A later refusal is in a gap instead.
+  } else if (is_read_by_holder) {  // A later refusal is in a gap instead.
     drops_.count_drops(Direction::uplink,
                        to_miss_cause(result.error().reason, MissCause::robot_link_full),
                        batch.size());
@@ -242,21 +253,26 @@ void LeaseServer::handle_request(TimePoint now, const Delivery& delivery,
   control_options_ = make_control_options(delivery.deadline - delivery.capture_time);
   const auto age = std::chrono::ceil<Milliseconds>(now - delivery.capture_time);
   request_age_ = age - std::min(age, request.gateway_age);
-  const bool is_of_stream = stored_lease_ && stored_lease_->lease_id == request.lease_id;
-  if (is_of_stream) {
-    commands_.handle_progress(now, request.state.progress);
-  }
+  commands_.handle_request(now, request);
   lease_.handle_request(now, delivery.capture_time, request,
-                        is_of_stream ? commands_.get_settled_count() : 0);
+                        commands_.get_stream().get_settled_count());
   recorder_.handle_request(request, lease_.is_held_by(now, request));
   apply_lease_change(now);
   next_observed_channels_ |= make_channel_set(request.observed_channels);
   observed_channels_ |= next_observed_channels_;
-  send_status(now);
+  if (lease_.is_held_by(now, request)) {
+    uplink_.set_holder_channels(make_channel_set(request.read_channels));
+    // A gateway forwards a renewal only once it knows of the lease.
+    if (request.has_application_datagrams) {
+      exclusive_starts_[delivery.epoch].reset();
+    } else if (request.action != LeaseAction::acquire && !exclusive_starts_[delivery.epoch]) {
+      exclusive_starts_[delivery.epoch] = delivery.sequence;
+    }
+  }
+  send_status(now, std::nullopt, commands_.confirm_closure(now, request));
   if (lease_.is_held_by(now, request)) {
     health_.update_health(now, request.health);
     operator_rate_ = request.operator_rate;
-    operator_channels_ = make_channel_set(request.read_channels);
     robot_.set_relay_delay(request.operator_rtt);
     drops_.count_drops(Direction::commands, MissCause::not_consumed,
                        unconsumed_commands_.take_count());
@@ -287,8 +303,7 @@ void LeaseServer::apply_lease_change(TimePoint now) {
       view_.log_change(stored->operator_name, stored->is_supervisor, LeaseEndReason::expired);
     }
     if (!stored || !stored_lease_ || stored->lease_id != stored_lease_->lease_id) {
-      commands_.reset_stream(~ChannelSet{});
-      is_stream_inherited_ = false;
+      commands_.change_lease(now, stored, lease_.get_status(now).term);
     }
     stored_lease_ = std::move(stored);
     config_.store_lease(stored_lease_);
@@ -305,7 +320,10 @@ void LeaseServer::apply_lease_change(TimePoint now) {
   robot_.set_relay_delay({});
   drops_ = {};
   unconsumed_commands_ = {};
-  operator_channels_.reset();
+  uplink_.set_holder_channels(std::nullopt);
+  if (!status.is_held()) {
+    exclusive_starts_.clear();
+  }
   const TransportPolicy policy = lease_.is_held(now)
                                      ? make_lease_policy(config_.policy, config_.lease.weight)
                                      : config_.policy;
@@ -329,13 +347,16 @@ void LeaseServer::repeat_status(TimePoint now) {
   }
 }
 
-void LeaseServer::send_status(TimePoint now, std::optional<LinkQuality> link_quality) {
+void LeaseServer::send_status(TimePoint now, std::optional<LinkQuality> link_quality,
+                              std::uint64_t closed_lease_digest) {
   status_time_ = now;
   LeaseStatus status = lease_.get_status(now);
   if (status.is_held()) {
     announced_expiry_ = now + status.remaining_time;
   }
-  status.missed_command_count = commands_.get_gap_count();
+  status.missed_command_count = stored_lease_ ? commands_.get_stream().get_gap_count() : 0;
+  status.lease_progress = commands_.collect_progress(now);
+  status.closed_lease_digest = closed_lease_digest;
   status.request_age = request_age_;
   status.link_quality = std::move(link_quality);
   status.has_duplicate = now < displacement_expiry_;

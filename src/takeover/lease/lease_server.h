@@ -4,6 +4,7 @@
 
 #include "api/internal_endpoint.h"
 #include "takeover/drop_counters.h"
+#include "takeover/lease/command_ledger.h"
 #include "takeover/lease/command_recorder.h"
 #include "takeover/lease/downlink_writer.h"
 #include "takeover/lease/lease.h"
@@ -11,7 +12,6 @@
 #include "takeover/lease/move_coordinator.h"
 #include "takeover/lease_policy.h"
 #include "takeover/lease_view.h"
-#include "takeover/stream/stream_receiver.h"
 #include "takeover/stream/stream_sender.h"
 
 namespace mpdgram::takeover {
@@ -42,7 +42,7 @@ class LeaseServer {
   /// Must be called at get_next_timeout, and after each run of the endpoint unless that is kNever.
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const {
-    return std::min(commands_.get_next_timeout(), writer_.get_next_timeout());
+    return std::min(commands_.get_stream().get_next_timeout(), writer_.get_next_timeout());
   }
   /// Starts an orderly shutdown, which is complete when the endpoint is closed.
   ///
@@ -62,11 +62,14 @@ class LeaseServer {
 
  private:
   void handle_command(TimePoint now, const Delivery& delivery, const Command& command);
+  void resume_command(const Delivery& delivery);
   void handle_request(TimePoint now, const Delivery& delivery, const LeaseRequest& request);
   void handle_connected(TimePoint now, const Event& event);
   void handle_reset(TimePoint now, Epoch epoch, const Reset& reset);
-  void write_command(const Delivery& delivery);
+  void write_command(LeaseId lease_id, const Delivery& delivery);
   void drop_command(const Delivery& delivery);
+  /// Returns false if `gap` can only be of commands and control messages.
+  [[nodiscard]] bool can_have_gateway_datagram(TimePoint now, Epoch epoch, const Gap& gap) const;
   [[nodiscard]] bool has_subscribers() const {
     return !get_holder_name().empty() || observed_channels_.any();
   }
@@ -76,7 +79,8 @@ class LeaseServer {
   void continue_shutdown(TimePoint now);
   [[nodiscard]] std::uint32_t get_sequence_excess() const;
   void repeat_status(TimePoint now);
-  void send_status(TimePoint now, std::optional<LinkQuality> link_quality = std::nullopt);
+  void send_status(TimePoint now, std::optional<LinkQuality> link_quality = std::nullopt,
+                   std::uint64_t closed_lease_digest = 0);
   bool send_message(const ControlMessage& message);
 
   LeaseServerConfig config_;
@@ -85,13 +89,18 @@ class LeaseServer {
   Lease lease_;
   std::optional<StoredLease> stored_lease_ = config_.previous_lease;
   LeaseView view_;
-  DownlinkWriter writer_{robot_, host_};
-  StreamReceiver commands_{std::bind_front(&LeaseServer::write_command, this),
-                           [this](std::uint64_t count) {
-                             writer_.write_gap(0, {0, count}, get_holder_name());
-                           }};
-  /// The previous process has had the first commands of `commands_`, and this one none yet.
-  bool is_stream_inherited_ = false;
+  DownlinkWriter writer_{robot_, host_,
+                         config_.lease.exempt_channels.empty()
+                             ? DownlinkWriter::CommandHandler{}
+                             : std::bind_front(&LeaseServer::resume_command, this)};
+  CommandLedger commands_{config_.identity.instance,
+                          std::bind_front(&LeaseServer::write_command, this),
+                          [this](std::string_view operator_name, std::uint64_t count) {
+                            writer_.write_gap(0, {0, count}, operator_name);
+                          }};
+  /// By connection, the sequence number from which the gateway's applications have sent nothing
+  /// because of the lease, or nothing while the gateway states that they may.
+  std::map<Epoch, std::optional<SequenceNumber>> exclusive_starts_;
   StreamSender uplink_;
   BatchBuffer stream_batch_;
   MoveCoordinator moves_{robot_, lease_};
@@ -101,7 +110,6 @@ class LeaseServer {
   std::optional<SendRate> operator_rate_;
   DropCounters drops_;
   api::DropTally unconsumed_commands_;
-  ChannelSet operator_channels_;       ///< Those that the holder's applications read.
   ChannelSet observed_channels_;       ///< Those that a recent request has named.
   ChannelSet next_observed_channels_;  ///< Replaces them at `observation_expiry_`.
   TimePoint observation_expiry_ = TimePoint::min();

@@ -107,7 +107,7 @@ void CommandTracker::describe_commands(TimePoint now, LeaseRequest& request) {
   request.lease_id = lease_id_;
   request.command_count = command_count_;
   request.state.expired_command_count = command_count_ - (commands_.end() - unexpired);
-  request.state.progress = stream_.collect_progress(now);
+  request.state.progress = stream_.collect_progress(now, request.action == LeaseAction::release);
 }
 
 }  // namespace mpdgram::takeover

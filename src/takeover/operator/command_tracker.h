@@ -34,6 +34,7 @@ class CommandTracker {
   [[nodiscard]] SequenceNumber get_next_sequence() const {
     return get_command_sequence(lease_id_, command_count_);
   }
+  [[nodiscard]] bool has_commands() const { return command_count_ > 0; }
   [[nodiscard]] bool has_pending_outcomes() const {
     return find_first_pending() < get_next_sequence();
   }

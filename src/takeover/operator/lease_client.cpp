@@ -3,8 +3,12 @@
 namespace mpdgram::takeover {
 namespace {
 
-/// If the robot does not confirm a release in this time, the lease is left to expire.
+/// A takeover finishes this long after its last deadline if the robot does not confirm the release.
 constexpr Duration kReleaseTimeout = std::chrono::seconds{1};
+/// While the lease has not expired, it waits up to this long instead.
+constexpr Duration kMaxReleaseTimeout = std::chrono::seconds{3};
+/// A process that keeps running then repeats the release for this long.
+constexpr Duration kClosureTimeout = std::chrono::minutes{1};
 
 /// `status` names another lease ID than the one that has held the lease.
 std::string describe_loss(const LeaseStatus& status, bool is_same_term) {
@@ -30,7 +34,10 @@ void LeaseClient::handle_status(TimePoint now, TimePoint send_time, const LeaseS
   const decltype(term_) term{status.identity.instance, status.term, status.operator_name};
   const bool is_same_term = std::exchange(term_, term) == term;
   if (is_ending()) {
-    phase_ = is_own(status) ? phase_ : Phase::finished;
+    if (confirms_closure(status)) {
+      phase_ = Phase::finished;
+      awaits_closure_ = false;
+    }
   } else if (is_own(status) && now < send_time + status.remaining_time) {
     if (std::exchange(phase_, Phase::holding) != Phase::holding) {
       host_.log_message(LogLevel::info, "holding the lease of {} as {}", view_.get_robot_name(),
@@ -47,6 +54,11 @@ void LeaseClient::handle_status(TimePoint now, TimePoint send_time, const LeaseS
   }
 }
 
+bool LeaseClient::confirms_closure(const LeaseStatus& status) const {
+  return status.closed_lease_digest ? status.closed_lease_digest == lease_id_digest_
+                                    : !is_own(status);
+}
+
 void LeaseClient::handle_tick(TimePoint now, std::string_view blocking_reason) {
   if (now >= timeout_ && is_waiting()) {
     fail_takeover(blocking_reason);
@@ -61,10 +73,18 @@ void LeaseClient::handle_tick(TimePoint now, std::string_view blocking_reason) {
   }
 }
 
-void LeaseClient::release_lease(TimePoint command_deadline) {
+void LeaseClient::expire_closure(TimePoint now) {
+  if (is_finished()) {
+    exit_time_ = std::min(exit_time_, now + kReleaseTimeout);
+    awaits_closure_ = awaits_closure_ && now < exit_time_ + kClosureTimeout;
+  }
+}
+
+void LeaseClient::release_lease(TimePoint now, TimePoint command_deadline) {
   if (!is_ending()) {
+    const TimePoint expiry = is_holder() ? std::min(timeout_, now + kMaxReleaseTimeout) : now;
+    exit_time_ = timeout_ = std::max(expiry, std::max(now, command_deadline) + kReleaseTimeout);
     phase_ = is_querying() ? Phase::finished : Phase::releasing;
-    timeout_ = command_deadline + kReleaseTimeout;
   }
 }
 
@@ -77,8 +97,18 @@ void LeaseClient::fail_takeover(std::string_view reason) {
 
 LeaseAction LeaseClient::get_action() const {
   using enum LeaseAction;
-  constexpr std::array kActions{query, acquire, renew, renew, release, query};
+  constexpr std::array kActions{query, acquire, renew, renew, release, release};
   return kActions.at(static_cast<std::size_t>(phase_));
+}
+
+std::optional<CommandSummary> LeaseClient::make_summary(TimePoint now,
+                                                        TimePoint command_deadline) const {
+  if (is_querying()) {
+    return std::nullopt;
+  }
+  return CommandSummary{lease_id_digest_, instance_digest_,
+                        std::chrono::ceil<Milliseconds>(std::max(now, command_deadline) - now),
+                        is_ending()};
 }
 
 }  // namespace mpdgram::takeover

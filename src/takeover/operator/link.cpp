@@ -7,7 +7,7 @@ void Link::handle_event(const Event& event) {
   if (std::holds_alternative<Connected>(event.detail)) {
     epoch = event.epoch;
     is_connected = is_reachable = true;
-    rejection_reason.reset();
+    rejection_reason = temporary_rejection_reason = std::nullopt;
   } else if (std::holds_alternative<Reset>(event.detail) && event.epoch == epoch) {
     is_connected = is_reachable = false;
   } else if (const auto* reachability = std::get_if<Reachability>(&event.detail);
@@ -17,6 +17,7 @@ void Link::handle_event(const Event& event) {
     const bool is_temporary =
         rejected->reason == RejectionReason::full || rejected->reason == RejectionReason::draining;
     rejection_reason = is_temporary ? std::nullopt : std::optional{rejected->reason};
+    temporary_rejection_reason = is_temporary ? std::optional{rejected->reason} : std::nullopt;
     rejection_time = station.get_time();
   }
   if (is_reachable != was_reachable) {

@@ -19,6 +19,8 @@ struct Link {
   bool is_supervisor = false;  ///< The operator's role at the gateway.
   /// Why the gateway has rejected the latest handshake, if a retry cannot succeed.
   std::optional<RejectionReason> rejection_reason;
+  /// Why the gateway has rejected the latest handshake, if a retry can succeed.
+  std::optional<RejectionReason> temporary_rejection_reason;
   TimePoint rejection_time = kDistantPast;
   /// Whether it is connected and its gateway answers, and since when that has been so.
   bool is_reachable = false;

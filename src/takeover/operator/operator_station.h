@@ -42,7 +42,7 @@ class OperatorStation {
   /// Bounds the rate that the driven robot publishes, from the next request on. 0 ends the limit.
   void limit_rate(std::uint64_t bits_per_second) { context_.max_bits_per_second = bits_per_second; }
 
-  /// Returns the robots that it drives or observes, or whose commands await their outcomes.
+  /// Returns the robots that it drives or observes, or whose takeovers have not ended entirely.
   [[nodiscard]] const std::map<PeerId, RobotClient>& get_robots() const { return robots_; }
   [[nodiscard]] const RobotClient* find_robot(PeerId robot) const {
     return robots_.contains(robot) ? &robots_.at(robot) : nullptr;

@@ -48,9 +48,10 @@ RobotClient::RobotClient(StationContext& context, PeerId peer, std::string_view 
       events_(context.host, peer, std::string{name}),
       view_(context.host, get_name(), [this](const auto& change) { events_.write_event(change); }),
       stream_(get_name(), std::bind_front(&RobotClient::write_delivery, this),
-              [this](Direction /*direction*/, std::uint64_t count) {
-                const std::uint64_t missed_count = is_holder() ? count : 0;
-                monitor_.count_datagrams(Direction::uplink, missed_count, missed_count);
+              [this](Direction direction, std::uint64_t count, std::uint64_t miss_count) {
+                if (direction == Direction::uplink && is_holder()) {
+                  monitor_.count_datagrams(direction, miss_count, miss_count);
+                }
                 events_.write_gap(count);
               }),
       reason_log_time_(context.endpoint.get_time() + kReasonLogDelay),
@@ -63,6 +64,7 @@ void RobotClient::acquire_lease(LeaseId lease_id) {
     takeovers_.push_back(
         {{context_.host, lease_id, view_, now + context_.config.acquire_timeout, failure_},
          {context_.host, lease_id, events_}});
+    stream_.exclude_lease(lease_id);
     failure_.clear();
     logged_reason_.clear();
     has_waited_for_holder_ = is_lease_forbidden_ = false;
@@ -77,8 +79,9 @@ void RobotClient::acquire_lease(LeaseId lease_id) {
 }
 
 void RobotClient::release_lease() {
-  for (auto& [lease, commands] : takeovers_) {
-    lease.release_lease(std::max(context_.endpoint.get_time(), commands.get_latest_deadline()));
+  for (Takeover& takeover : takeovers_) {
+    takeover.lease.release_lease(context_.endpoint.get_time(),
+                                 takeover.commands.get_latest_deadline());
   }
   update_access(true);
   send_requests();
@@ -99,6 +102,31 @@ RobotClient::Takeover* RobotClient::find_takeover() const {
   return takeover != takeovers_.end() ? &*takeover : nullptr;
 }
 
+RobotClient::Takeover* RobotClient::find_requesting_takeover() const {
+  const auto takeover = std::ranges::find_if(
+      takeovers_, [](const Takeover& entry) { return entry.lease.needs_requests(); });
+  return takeover != takeovers_.end() ? &*takeover : nullptr;
+}
+
+bool RobotClient::has_takeover() const {
+  return std::ranges::any_of(takeovers_, [](const Takeover& takeover) {
+    return !takeover.lease.is_finished() || takeover.commands.has_pending_outcomes();
+  });
+}
+
+bool RobotClient::delays_exit() const {
+  return std::ranges::any_of(takeovers_, [this](const Takeover& takeover) {
+    return takeover.commands.has_commands() &&
+           takeover.lease.delays_exit(context_.endpoint.get_time());
+  });
+}
+
+void RobotClient::abandon_closures() {
+  for (Takeover& takeover : takeovers_) {
+    takeover.lease.abandon_closure();
+  }
+}
+
 bool RobotClient::is_holder() const {
   const Takeover* const takeover = find_takeover();
   return takeover != nullptr && takeover->lease.is_holder();
@@ -110,6 +138,13 @@ void RobotClient::handle_datagram(const Link& link, const Delivery& delivery,
     const TimePoint now = context_.endpoint.get_time();
     if (&link == robot_link_ && datagram.command_term == 0) {
       record_arrival(now);
+    }
+    const Direction direction =
+        datagram.command_term == 0 ? Direction::uplink : Direction::commands;
+    if (const ChannelSet channels = get_read_channels(direction);
+        !channels[datagram.header.channel]) {
+      stream_.unsubscribe_channels(direction, ~channels);
+      return;
     }
     stream_.handle_datagram(now, delivery, datagram);
     context_.timeout = std::min(context_.timeout, stream_.get_next_timeout());
@@ -131,6 +166,7 @@ void RobotClient::handle_message(Link& link, TimePoint /*send_time*/, const Gate
         takeover != nullptr && !(is_lease_forbidden_ && takeover->lease.is_waiting())) {
       takeover->lease.fail_takeover(describe_progress(answer.progress, link));
     }
+    abandon_closures();
     if (answer.is_outside_grant) {
       locator_.record_answer(now, link, answer.progress);
       end_connection({ResetReason::revoked});
@@ -159,19 +195,34 @@ void RobotClient::handle_message(Link& link, TimePoint send_time, const RelayedM
     locator_.record_status(link);
     incompatibility_ = describe_unsupported(*unsupported, "the robot");
   } else if (auto* status = std::get_if<LeaseStatus>(&*message)) {
-    if (const Takeover* const takeover = find_takeover()) {
-      takeover->lease.restore_lease_id(*status);
-    }
-    if (follow_robot(link, send_time, relayed.epoch, *status)) {
-      apply_status(context_.endpoint.get_time(), send_time, *status);
-    }
-    update_access();
+    handle_status(link, send_time, relayed.epoch, *status);
   } else if (const auto* report = std::get_if<DropReport>(&*message);
              report != nullptr && events_.get_epoch() != 0 && relayed.epoch >= first_epoch_) {
     // These misses are in neither a gap nor the count of a status.
     const bool is_uplink = report->direction == Direction::uplink;
     monitor_.count_datagrams(report->direction, is_uplink ? report->count : 0, report->count);
     handle_drop_report(*report, get_name());
+  }
+}
+
+void RobotClient::handle_status(Link& link, TimePoint send_time, Epoch epoch, LeaseStatus& status) {
+  const TimePoint now = context_.endpoint.get_time();
+  Takeover* const takeover = find_requesting_takeover();
+  if (takeover != nullptr) {
+    takeover->lease.restore_lease_id(status);
+  }
+  if (has_access() || events_.get_epoch() != 0) {
+    if (follow_robot(link, send_time, epoch, status)) {
+      apply_status(now, send_time, status);
+    }
+    update_access();
+  } else if (takeover != nullptr) {  // The applications learn nothing more of this robot.
+    locator_.record_status(link);
+    if (status.identity.instance == selector_.get_selected_instance()) {
+      takeover->lease.handle_status(now, send_time, status);
+    } else {
+      abandon_closures();
+    }
   }
 }
 
@@ -186,14 +237,17 @@ bool RobotClient::follow_robot(Link& link, TimePoint send_time, Epoch epoch,
     // A restarted robot that has lost its disk and its clock can have an epoch that is not new.
     end_connection({ResetReason::superseded});
     robot_epoch_ = ended_epoch_ = 0;
+    abandon_closures();
   }
-  if (status.identity.instance != selector_.get_selected_instance()) {
-    if (is_bound && is_late_answer) {  // The takeover would not have started with this answer.
-      takeover->lease.fail_takeover(kDuplicateReason);
-    }
-    return false;
+  const bool is_selected = status.identity.instance == selector_.get_selected_instance();
+  if (is_bound && is_late_answer && !is_selected) {
+    takeover->late_instance = status.identity.instance;
   }
-  if (epoch < robot_epoch_ || epoch <= ended_epoch_) {
+  // The takeover would not have started with that answer, unless it is of the robot's successor.
+  if (is_bound && takeover->late_instance && selector_.is_duplicate(*takeover->late_instance)) {
+    takeover->lease.fail_takeover(kDuplicateReason);
+  }
+  if (!is_selected || epoch < robot_epoch_ || epoch <= ended_epoch_) {
     return false;
   }
   if (std::exchange(first_epoch_, status.first_epoch) != status.first_epoch) {
@@ -227,10 +281,13 @@ void RobotClient::update_stream(TimePoint now, const LeaseStatus& status, bool i
   // An operator that waits for another holder gets one gap for that time, once it holds.
   const bool is_reading = is_observing_ || is_own;
   const bool is_expected = is_reading || (has_waited_for_holder_ && find_takeover() != nullptr);
+  const ChannelSet channels = is_expected ? get_read_channels(Direction::uplink) : ChannelSet{};
+  const ChannelSet command_channels =
+      is_observing_ ? get_read_channels(Direction::commands) : ChannelSet{};
+  stream_.unsubscribe_channels(Direction::uplink, ~channels);
+  stream_.unsubscribe_channels(Direction::commands, ~command_channels);
   if (!std::exchange(is_stream_expected_, is_expected) || is_reading || !is_expected) {
-    stream_.handle_status(now, status,
-                          is_expected ? get_read_channels(Direction::uplink) : ChannelSet{},
-                          is_observing_ ? get_read_channels(Direction::commands) : ChannelSet{});
+    stream_.handle_status(now, status, channels, command_channels, is_own);
   }
 }
 
@@ -242,7 +299,7 @@ void RobotClient::apply_status(TimePoint now, TimePoint send_time, LeaseStatus s
   }
   const bool has_new_term = std::exchange(term_, status.term) != status.term;
   const bool was_holder = is_holder();
-  Takeover* const takeover = find_takeover();
+  Takeover* const takeover = find_requesting_takeover();
   if (takeover != nullptr) {
     takeover->lease.handle_status(now, send_time, status);
     has_waited_for_holder_ |= takeover->lease.is_waiting() && status.is_held() &&
@@ -269,6 +326,9 @@ void RobotClient::handle_message(Link& link, TimePoint /*send_time*/, const Rela
   if (reset.reset.is_planned_move) {
     move_deadline_ = context_.endpoint.get_time() + kMaxLifetime;
   } else {
+    if (reset.reset.reason == ResetReason::revoked) {
+      selector_.record_revocation();
+    }
     ended_epoch_ = reset.epoch;
     end_connection(reset.reset);
     update_access();
@@ -451,23 +511,34 @@ bool RobotClient::handle_tick(TimePoint now) {
   update_health(now);
   update_access();
   takeovers_.remove_if([&](Takeover& takeover) {
+    takeover.lease.expire_closure(now);
     takeover.commands.remove_old_commands(now);
     takeover.commands.record_pending_commands(
         robot_link_ != nullptr ? *robot_link_ : context_.links.front(),
         takeover.lease.is_finished());
-    return takeover.lease.is_finished() && !takeover.commands.has_pending_outcomes();
+    return !takeover.lease.needs_requests() && !takeover.commands.has_pending_outcomes();
   });
+  if (!has_access()) {
+    end_access();
+  }
   if (is_observing_ || !takeovers_.empty()) {
-    const bool is_urgent = find_takeover() != nullptr || move_deadline_ != kNever;
+    const bool is_urgent = find_takeover() != nullptr || move_deadline_ != kNever || delays_exit();
     send_requests(is_urgent ? kTickInterval : kObserverInterval);
     return true;
   }
-  end_connection({ResetReason::closed});
-  view_.forget_lease();
   for (const Link& link : context_.links) {
     link.send_message(LeaseRequest{.name = get_name()}, control_options_);  // Ends the parking.
   }
   return false;
+}
+
+void RobotClient::end_access() {
+  end_connection({ResetReason::closed});
+  view_.forget_lease();
+  is_stream_expected_ = false;
+  for (const Direction direction : kDirections) {
+    stream_.unsubscribe_channels(direction, ~ChannelSet{});
+  }
 }
 
 void RobotClient::handle_timeout(TimePoint now) {
@@ -510,13 +581,14 @@ void RobotClient::update_access(bool is_forced) {
   if (std::exchange(access_, access) != access || is_forced) {
     events_.write_event(access);
   }
-  if (takeover == nullptr || !takeover->lease.is_querying()) {
+  if (takeover == nullptr || !takeover->lease.is_querying() ||
+      takeover != find_requesting_takeover()) {
     return;
   }
   if (const TimePoint lookup_end = locator_.get_lookup_end(); now < lookup_end) {
     context_.timeout = std::min(context_.timeout, lookup_end);
   } else if (events_.is_reachable() && check_route(now).empty()) {
-    takeover->lease.start_acquiring();
+    takeover->lease.start_acquiring(selector_.get_selected_instance().value_or(InstanceId{}));
     route_.start_takeover();
     locator_.skip_silent_links();
     send_requests();
@@ -600,7 +672,7 @@ void RobotClient::unblock_senders() {
 }
 
 void RobotClient::send_requests(Duration interval) {
-  if (!is_observing_ && find_takeover() == nullptr) {
+  if (!is_observing_ && find_requesting_takeover() == nullptr) {
     return;
   }
   const TimePoint now = context_.endpoint.get_time();
@@ -631,9 +703,11 @@ void RobotClient::send_request(const Link& link, const SendOptions& options) {
                 .is_searching = is_searching_at(now, link)},
       .is_observing = is_observing_,
       .command_channels = list_channels(get_read_channels(Direction::commands))};
-  if (Takeover* const takeover = find_takeover()) {
+  if (Takeover* const takeover = find_requesting_takeover()) {
     const bool is_withheld = takeover->lease.is_waiting() && selector_.has_duplicate(now);
     request.action = is_withheld ? LeaseAction::query : takeover->lease.get_action();
+    request.state.summary =
+        takeover->lease.make_summary(now, takeover->commands.get_latest_deadline());
     takeover->commands.describe_commands(now, request);
   }
   link.send_message(request, options);

@@ -66,7 +66,7 @@ class RobotClient {
   /// The gateway of `link` has accepted a renewal, which may permit more or less.
   void handle_new_grant(const Link& link);
   void handle_event(const Link& link, const Event& event);
-  /// Returns false once it has ended all access and reported all outcomes.
+  /// Returns false once it has ended all access, reported all outcomes and closed all leases.
   [[nodiscard]] bool handle_tick(TimePoint now);
   void handle_timeout(TimePoint now);
 
@@ -74,7 +74,10 @@ class RobotClient {
   [[nodiscard]] StreamId get_stream_id() const { return stream_.get_id().value_or(StreamId{}); }
   [[nodiscard]] const AccessChange& get_access() const { return access_; }
   [[nodiscard]] const std::string& get_holder_name() const { return view_.get_holder_name(); }
-  [[nodiscard]] bool has_takeover() const { return !takeovers_.empty(); }
+  /// Returns true until all takeovers have finished, and their commands have their outcomes.
+  [[nodiscard]] bool has_takeover() const;
+  /// Returns true while an exit would leave a lost command without a gap at the robot.
+  [[nodiscard]] bool delays_exit() const;
   /// Returns the link through which the robot last sent, or null.
   [[nodiscard]] const Link* get_link() const { return robot_link_; }
   [[nodiscard]] DatagramPosition get_next_command_position() const;
@@ -84,10 +87,19 @@ class RobotClient {
   struct Takeover {
     LeaseClient lease;
     CommandTracker commands;
+    /// Another one than the selected, at a gateway that had not answered before the acquisition.
+    std::optional<InstanceId> late_instance;
   };
 
-  /// Returns the oldest takeover that has not finished, or null. A later one waits for its release.
+  /// Returns the oldest takeover that has not finished, or null.
   [[nodiscard]] Takeover* find_takeover() const;
+  /// Returns the takeover that the requests describe, or null. A later one waits for its closure.
+  [[nodiscard]] Takeover* find_requesting_takeover() const;
+  [[nodiscard]] bool has_access() const { return is_observing_ || has_takeover(); }
+  /// Leaves the applications as a removal of this object would, while a closure may continue.
+  void end_access();
+  void abandon_closures();
+  void handle_status(Link& link, TimePoint send_time, Epoch epoch, LeaseStatus& status);
   [[nodiscard]] bool is_holder() const;
   /// Follows the robot to the connection `epoch` that has brought `status`. Returns false if the
   /// status is outdated or from another robot.
@@ -129,7 +141,7 @@ class RobotClient {
   RobotLocator locator_{context_.links};
   RobotSelector selector_;
   RobotStream stream_;
-  /// A finished one stays until its commands have their outcomes.
+  /// A finished one stays until its commands have their outcomes, and its lease is closed.
   mutable std::list<Takeover> takeovers_;
   bool is_observing_ = false;
   AccessChange access_;  ///< The latest that was reported.

@@ -114,8 +114,10 @@ std::string RobotLocator::describe_silence() const {
   const Link& link = *std::ranges::max_element(links_, {}, [this](const Link& entry) {
     return std::tuple{entry.is_connected,
                       contacts_[entry.id].progress.value_or(RequestProgress::not_operator),
-                      entry.is_reachable, entry.rejection_reason == RejectionReason::unauthorized,
-                      entry.rejection_reason.has_value()};
+                      entry.is_reachable,
+                      entry.rejection_reason == RejectionReason::unauthorized,
+                      entry.rejection_reason.has_value(),
+                      entry.temporary_rejection_reason.has_value()};
   });
   if (link.is_connected) {
     return describe_progress(contacts_[link.id].progress.value_or(RequestProgress::elsewhere),
@@ -129,6 +131,12 @@ std::string RobotLocator::describe_silence() const {
   }
   if (link.rejection_reason) {
     return "this key is not in the gateways' operators file, or a gateway's public key is wrong";
+  }
+  if (link.temporary_rejection_reason) {
+    return fmt::format("no gateway accepted a connection: gateway {} {}", link.get_name(),
+                       link.temporary_rejection_reason == RejectionReason::full
+                           ? "is full; raise its connection limit, or add a gateway"
+                           : "is shutting down");
   }
   const std::string fault = link.station.describe_network_fault();
   return fault.empty() ? "no gateway accepted a connection, and none has answered; check their "

@@ -40,10 +40,11 @@ bool RobotSelector::record_status(TimePoint now, TimePoint send_time, const Leas
   if (has_proof) {
     duplicate_expiry_ = now + kDuplicateProofDuration;
   }
+  is_revoked_ = is_revoked_ && id != selected_;
   if (id == selected_ || (selected_ && !may_select(sender, is_bound, is_own_lease_id))) {
     return false;
   }
-  sender.is_duplicate = false;
+  sender.is_duplicate = is_revoked_ = false;
   selected_ = id;
   return true;
 }
@@ -69,7 +70,7 @@ bool RobotSelector::is_ambiguous() const {
 
 bool RobotSelector::is_replaced() const {
   return selected_ && std::ranges::any_of(instances_, [this](const auto& entry) {
-           return !entry.second.is_duplicate &&
+           return (is_revoked_ || !entry.second.is_duplicate) &&
                   entry.second.last_send_time >
                       instances_.at(*selected_).last_send_time + kReplacementSilence;
          });

@@ -18,12 +18,20 @@ class RobotSelector {
   bool record_status(TimePoint now, TimePoint send_time, const LeaseStatus& status, bool is_bound,
                      bool is_own_lease_id = false);
 
+  /// Notes that a gateway no longer admits the selected instance under the robot's name.
+  void record_revocation() { is_revoked_ = true; }
+
   [[nodiscard]] std::optional<InstanceId> get_selected_instance() const { return selected_; }
   /// Returns true if there is recent proof that two instances are running.
   [[nodiscard]] bool has_duplicate(TimePoint now) const { return now < duplicate_expiry_; }
+  /// Returns true if `instance` has run at the same time as the selected one.
+  [[nodiscard]] bool is_duplicate(InstanceId instance) const {
+    return instances_.contains(instance) && instances_.at(instance).is_duplicate;
+  }
   /// Returns true if another instance has answered about as recently as the selected one.
   [[nodiscard]] bool is_ambiguous() const;
-  /// Returns true if the selected instance is silent, and a robot answers that never ran beside it.
+  /// Returns true if the selected instance is silent, and another robot answers. That must never
+  /// have run beside it, unless the selected one was revoked.
   [[nodiscard]] bool is_replaced() const;
 
  private:
@@ -39,6 +47,7 @@ class RobotSelector {
 
   std::map<InstanceId, Instance> instances_;
   std::optional<InstanceId> selected_;
+  bool is_revoked_ = false;  ///< No status of the selected instance has followed.
   TimePoint duplicate_expiry_ = TimePoint::min();
 };
 

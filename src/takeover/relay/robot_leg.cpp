@@ -42,6 +42,14 @@ bool hide_lease_id(LeaseStatus& status, std::string_view operator_name, LeaseId 
   return !is_holder;
 }
 
+TimePoint get_deadline(const RelayBatch& batch) {
+  return *batch.options.capture_time + batch.options.lifetime;
+}
+
+DeadlineQueue<CommandBatch>::Entry make_waiting_entry(const CommandBatch& message) {
+  return {.value = message, .size = std::max(message.batch.bytes->count_bytes(), kMaxPayloadSize)};
+}
+
 }  // namespace
 
 RobotLeg::RobotLeg(PeerId peer, RobotConnection& connection, api::InternalGateway& gateway,
@@ -133,6 +141,7 @@ void RobotLeg::handle_event(const Event& event) {
   lease_.forget_lease();
   proof_.reset();
   early_datagrams_ = {};
+  unconfirmed_commands_ = {};
   has_left_ = false;
   downlink_source_ = DownlinkSource::applications;
   observers_.handle_connect();
@@ -243,8 +252,19 @@ bool RobotLeg::forward_request(const OperatorRequest& message, const Request& st
   request.observed_channels = list_channels(
       observers_.get_channels() |
       (holder != nullptr && holder->is_observing ? holder->get_read_channels() : ChannelSet{}));
+  request.has_application_datagrams = check_application_datagrams();
   forward_time_ = now;
   return forwarder_.send_message(peer_, request, message.options);
+}
+
+bool RobotLeg::check_application_datagrams() {
+  const TimePoint now = gateway_.get_time();
+  if (get_holder_name().empty()) {
+    application_deadline_ = now + kMaxLifetime;
+  } else if (now < application_deadline_ && !gateway_.has_queued_datagrams(peer_)) {
+    application_deadline_ = now;
+  }
+  return now < application_deadline_;
 }
 
 void RobotLeg::repeat_preemption(Request& request, const SendOptions& options) {
@@ -264,16 +284,20 @@ void RobotLeg::handle_message(const CommandBatch& message) {
   if (request != nullptr && awaits_status(*request)) {
     if ((connection_.epoch != 0 || is_moving_here()) &&
         waiting_commands_.get_total_size() < kMaxWaitingBytes &&
-        gateway_.get_time() < *batch.options.capture_time + batch.options.lifetime) {
-      waiting_commands_.push_back(
-          {.value = message, .size = std::max(batch.bytes->count_bytes(), kMaxPayloadSize)});
+        gateway_.get_time() < get_deadline(batch)) {
+      waiting_commands_.push_back(make_waiting_entry(message));
     } else {
       forwarder_.discard_batch(batch, MissCause::disconnected);
     }
   } else if (request != nullptr && may_command(*request)) {
     repeat_preemption(requests_.at(message.operator_name), batch.options);
-    if (forwarder_.send_batch(peer_, batch) && request == find_holder_request()) {
+    if (!forwarder_.send_batch(peer_, batch)) {
+      return;
+    }
+    if (request == find_holder_request()) {
       copy_commands_to_observers(batch);
+    } else if (unconfirmed_commands_.get_total_size() < kMaxWaitingBytes) {
+      unconfirmed_commands_.push_back(make_waiting_entry(message));
     }
   } else {
     host_.count_drops(HostDropReason::not_lease_holder, batch.size());
@@ -297,6 +321,17 @@ void RobotLeg::copy_commands_to_observers(const RelayBatch& batch) {
   copy.options.token = 0;
   copy.options.subchannel = get_subchannel(batch.options.subchannel, Direction::commands);
   observers_.post_batch(Direction::commands, channel, copy);
+}
+
+void RobotLeg::copy_confirmed_commands() {
+  for (std::size_t count = unconfirmed_commands_.size(); count > 0; --count) {
+    const CommandBatch message = unconfirmed_commands_.extract(0);
+    if (lease_.is_held_by(message.lease_id)) {
+      copy_commands_to_observers(message.batch);
+    } else if (gateway_.get_time() < get_deadline(message.batch)) {
+      unconfirmed_commands_.push_back(make_waiting_entry(message));
+    }
+  }
 }
 
 void RobotLeg::send_notices() {
@@ -416,9 +451,9 @@ const RobotLeg::Request* RobotLeg::find_holder_request() const {
 }
 
 /// The robot checks each command's lease ID, which no other operator is told. So commands need not
-/// wait for the status that confirms a supervisor's acquisition.
+/// wait for the status that confirms a supervisor's acquisition, which its release may precede.
 bool RobotLeg::may_command(const Request& request) const {
-  return &request == find_holder_request() || (request.action == LeaseAction::acquire &&
+  return &request == find_holder_request() || (request.action != LeaseAction::renew &&
                                                request.is_supervisor && may_change_lease(request));
 }
 
@@ -446,12 +481,14 @@ bool RobotLeg::apply_status(TimePoint send_time, const LeaseStatus& status) {
   proof_ = {status.identity.instance, status.lease_id, status.term,
             get_stream_id(lease_.get_robot_name(), status.identity.instance)};
   exempt_channels_ = make_channel_set(status.exempt_channels);
+  (void)check_application_datagrams();  // The status may close their channels.
   lease_.apply_status(send_time, status);
   observers_.set_numbered_channels(make_channel_set(status.observed_channels));
   apply_requests();
   if (status.has_duplicate) {
     health_.record_duplicate(send_time);
   }
+  copy_confirmed_commands();
   retry_waiting_commands();
   for (auto count = std::min(status.sequence_excess, kMaxPaddingCount); count > 0; --count) {
     forwarder_.send_message(peer_, Padding{}, kPaddingSendOptions);

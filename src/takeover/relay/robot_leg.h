@@ -99,6 +99,10 @@ class RobotLeg {
   /// Keeps a supervisor's first commands with `options` from passing its queued `request`.
   void repeat_preemption(Request& request, const SendOptions& options);
   void copy_commands_to_observers(const RelayBatch& batch);
+  /// Copies the `unconfirmed_commands_` of the holder, and removes those that have expired.
+  void copy_confirmed_commands();
+  /// Returns LeaseRequest::has_application_datagrams.
+  [[nodiscard]] bool check_application_datagrams();
   void flush_uplink() { uplink_.flush_overdue_batches(kNever); }
   void post_reset(Epoch epoch, const Reset& reset);
   /// Returns false if `status` exceeds the limit of lease changes, and is ignored.
@@ -134,6 +138,10 @@ class RobotLeg {
   HealthReporter health_;
   std::map<std::string, Request> requests_;  ///< By the operator's Peer::name.
   DeadlineQueue<CommandBatch> waiting_commands_;
+  /// Forwarded commands of a supervisor, whose copies wait for the status that names their term.
+  DeadlineQueue<CommandBatch> unconfirmed_commands_;
+  /// Until then, what the applications have sent before the lease may be in the send queue.
+  TimePoint application_deadline_ = TimePoint::min();
   /// Those that have arrived before the connection's first status.
   DeadlineQueue<std::pair<HeldDelivery, StreamHeader>> early_datagrams_;
   ObserverSet observers_{peer_, forwarder_, connection_};

@@ -82,16 +82,32 @@ void StreamReceiver::insert_datagram(TimePoint now, const StreamHeader& header, 
 }
 
 void StreamReceiver::handle_progress(TimePoint now, std::span<const SubstreamProgress> progress,
-                                     const ChannelSet& expected_channels) {
+                                     const ChannelSet& expected_channels, bool is_holder) {
+  const std::size_t known_count = substreams_.size();
   for (const SubstreamProgress& entry : progress) {
+    Substream& substream = get_substream(entry.substream);
+    substream.miss_start = entry.is_unread ? kMaxStreamIndex : entry.holder_start.value_or(0);
     if (expected_channels[get_substream_channel(entry.substream)]) {
-      Substream& substream = get_substream(entry.substream);
-      substream.gap_start =
-          std::min(substream.gap_start, entry.expired_end + entry.unexpired_count);
+      if (is_holder && entry.holder_start >= substream.min_gap_start) {
+        lower_gap_start(substream, entry.holder_start.value_or(kMaxStreamIndex));
+      }
+      substream.gap_start = std::min(substream.gap_start, entry.get_end());
       advance_substream(now, substream, entry.expired_end);
     }
   }
-  expected_channels_ = expected_channels;
+  // The gaps of an unknown substream start at index 0 only once all older ones have had their turn.
+  const bool is_partial = progress.size() >= kMaxProgressCount && substreams_.size() > known_count;
+  expected_channels_ = is_partial ? expected_channels_ & expected_channels : expected_channels;
+}
+
+void StreamReceiver::unsubscribe_channels(const ChannelSet& channels) {
+  expected_channels_ &= ~channels;
+  for (auto& [id, substream] : substreams_) {
+    if (channels[get_substream_channel(id)]) {
+      substream.gap_start = kMaxStreamIndex;
+      substream.min_gap_start = substream.next_index;
+    }
+  }
 }
 
 void StreamReceiver::abandon_other_routes(TimePoint now) {
@@ -167,18 +183,27 @@ void StreamReceiver::skip_to(Substream& substream, std::uint64_t index) {
   if (index > substream.next_index) {
     settled_count_ += index - std::exchange(substream.next_index, index);
   }
-  if (index > gap_start) {
-    gap_count_ += index - gap_start;
-    handle_gap_(index - gap_start);
+  report_gap(substream, gap_start, index);
+}
+
+void StreamReceiver::lower_gap_start(Substream& substream, std::uint64_t gap_start) {
+  report_gap(substream, gap_start, std::min(substream.gap_start, substream.next_index));
+  substream.gap_start = std::min(substream.gap_start, gap_start);
+}
+
+void StreamReceiver::report_gap(const Substream& substream, std::uint64_t begin,
+                                std::uint64_t end) {
+  if (begin < end) {
+    gap_count_ += end - begin;
+    handle_gap_(end - begin, end - std::clamp(substream.miss_start, begin, end));
   }
 }
 
 void StreamReceiver::reset_stream(const ChannelSet& expected_channels) {
   for (const auto& [id, substream] : substreams_) {
     if (!substream.held.empty()) {
-      handle_gap_(substream.held.rbegin()->first + 1 -
-                  std::max(substream.next_index,
-                           std::min(substream.gap_start, substream.held.begin()->first)));
+      report_gap(substream, std::max(substream.next_index, substream.gap_start),
+                 substream.held.rbegin()->first + 1);
     }
   }
   substreams_.clear();

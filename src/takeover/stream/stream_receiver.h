@@ -23,9 +23,11 @@ inline constexpr Duration kReadMargin = std::chrono::milliseconds{10};
 /// inside it. If its first part can wait no longer, the long lifetimes wait for its rest.
 class StreamReceiver {
  public:
+  /// Of the `count` datagrams, `miss_count` were sent after SubstreamProgress::holder_start.
+  using GapHandler = std::function<void(std::uint64_t count, std::uint64_t miss_count)>;
+
   /// Neither handler may call this object. A Delivery has the application's channel and flags.
-  StreamReceiver(std::function<void(const Delivery&)> handle_delivery,
-                 std::function<void(std::uint64_t count)> handle_gap)
+  StreamReceiver(std::function<void(const Delivery&)> handle_delivery, GapHandler handle_gap)
       : handle_delivery_(std::move(handle_delivery)), handle_gap_(std::move(handle_gap)) {}
 
   /// Keeps the deliveries of this object and of `other` out of each other's batches.
@@ -33,9 +35,12 @@ class StreamReceiver {
   /// `delivery` has the application's payload. Ignores an index that was delivered or is in a gap.
   void insert_datagram(TimePoint now, const StreamHeader& header, Delivery delivery);
   /// Makes gaps of the missing datagrams of `expected_channels` that have expired. A channel's gaps
-  /// start after the first `progress` that expects it, or with an earlier arrival.
+  /// start after the first `progress` that expects it, or with an earlier arrival. With
+  /// `is_holder`, they start no later than SubstreamProgress::holder_start.
   void handle_progress(TimePoint now, std::span<const SubstreamProgress> progress,
-                       const ChannelSet& expected_channels = ~ChannelSet{});
+                       const ChannelSet& expected_channels = ~ChannelSet{}, bool is_holder = false);
+  /// Ends the gaps of `channels`, which nobody reads, until they start again as a new channel's do.
+  void unsubscribe_channels(const ChannelSet& channels);
   /// Ends the waits of the datagrams that are due by `horizon`, and of their predecessors.
   void release_datagrams(TimePoint now, TimePoint horizon);
   /// Must be called at get_next_timeout.
@@ -62,7 +67,9 @@ class StreamReceiver {
     /// Returns the index after the oldest batch if none of it can still arrive, and otherwise 0.
     [[nodiscard]] std::uint64_t find_batch_end() const;
 
-    std::uint64_t gap_start = 0;  ///< Missing datagrams with lower indices are in no gap.
+    std::uint64_t gap_start = 0;      ///< Missing datagrams with lower indices are in no gap.
+    std::uint64_t min_gap_start = 0;  ///< The `next_index` when the channel was last unread.
+    std::uint64_t miss_start = 0;     ///< Gaps with lower indices are no misses.
     std::uint64_t next_index = 0;
     std::uint64_t lost_end = 0;  ///< No missing datagram with a lower index can arrive.
     std::map<std::uint64_t, HeldDatagram> held;  ///< By index.
@@ -82,9 +89,13 @@ class StreamReceiver {
   void advance_substream(TimePoint now, Substream& substream, std::uint64_t end);
   void deliver_datagram(TimePoint now, Substream& substream, const Delivery& delivery);
   void skip_to(Substream& substream, std::uint64_t index);
+  /// Also reports the datagrams from `gap_start` that were skipped without a gap.
+  void lower_gap_start(Substream& substream, std::uint64_t gap_start);
+  /// Reports the indices from `begin` to `end`, if there are any.
+  void report_gap(const Substream& substream, std::uint64_t begin, std::uint64_t end);
 
   std::function<void(const Delivery&)> handle_delivery_;
-  std::function<void(std::uint64_t)> handle_gap_;
+  GapHandler handle_gap_;
   std::map<SubstreamId, Substream> substreams_;
   std::set<SubstreamId> waiting_substreams_;  ///< Includes all that hold a datagram.
   TimePoint next_timeout_ = kNever;           ///< No held datagram is due earlier.

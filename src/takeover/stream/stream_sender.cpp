@@ -3,14 +3,6 @@
 #include <algorithm>
 
 namespace mpdgram::takeover {
-namespace {
-
-/// An idle substream's progress is repeated for longer than a connection can be silent.
-constexpr Duration kProgressRetention = std::chrono::seconds{10};
-/// Keeps a request or a status within one packet.
-constexpr std::size_t kMaxProgressCount = 64;
-
-}  // namespace
 
 std::uint64_t StreamSender::Substream::get_awaited_end(TimePoint now, RouteId next_route) const {
   if (next_route != route) {
@@ -67,22 +59,29 @@ void StreamSender::abandon_other_routes(RouteId route) {
   }
 }
 
-std::vector<SubstreamProgress> StreamSender::collect_progress(TimePoint now) {
-  std::vector<SubstreamProgress> progress;
-  auto entry = substreams_.lower_bound(progress_cursor_);
-  for (std::size_t count = 0; count < substreams_.size() && progress.size() < kMaxProgressCount;
-       ++count, ++entry) {
-    entry = entry == substreams_.end() ? substreams_.begin() : entry;
-    auto& [id, substream] = *entry;
-    substream.expire_batches(now);
-    if (substreams_.size() <= kMaxProgressCount ||
-        now < substream.latest_deadline + kProgressRetention) {
-      progress.push_back(
-          {id, substream.expired_end,
-           static_cast<std::uint32_t>(substream.next_index - substream.expired_end)});
+void StreamSender::set_holder_channels(const std::optional<ChannelSet>& channels) {
+  for (auto& [id, substream] : substreams_) {
+    if (!is_read_by_holder(get_substream_channel(id))) {
+      substream.holder_start = substream.next_index;
     }
-    progress_cursor_ = id + 1;
   }
+  holder_channels_ = channels;
+}
+
+std::vector<SubstreamProgress> StreamSender::collect_progress(TimePoint now, bool is_final) {
+  std::vector<SubstreamProgress> progress;
+  visit_in_turn(substreams_, progress_cursor_, [&](SubstreamId id, Substream& substream) {
+    substream.expire_batches(now);
+    if (is_final || substreams_.size() <= kMaxProgressCount ||
+        now < substream.latest_deadline + kProgressRetention) {
+      const bool is_read = is_read_by_holder(get_substream_channel(id));
+      progress.push_back({id, substream.expired_end,
+                          static_cast<std::uint32_t>(substream.next_index - substream.expired_end),
+                          is_read ? std::optional{substream.holder_start} : std::nullopt,
+                          holder_channels_ && !is_read});
+    }
+    return progress.size() < kMaxProgressCount;
+  });
   return progress;
 }
 

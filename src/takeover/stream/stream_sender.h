@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "base/channel_set.h"
 #include "takeover/control_message.h"
 
 namespace mpdgram::takeover {
@@ -21,6 +22,27 @@ enum class RouteId : std::uint64_t {};
   return std::ranges::any_of(batch, [](Payload bytes) { return bytes.size() > kMaxMessageSize; });
 }
 
+/// A source repeats a final progress for longer than a connection can be silent.
+inline constexpr Duration kProgressRetention = std::chrono::seconds{10};
+
+/// A robot and an observer count the commands of this many leases, which is more than a gateway
+/// permits in the time for which an operator repeats a closure.
+inline constexpr std::size_t kMaxLeaseCount = 512;
+
+/// Calls `visit` with the entries of `map` in a cycle from the key `cursor`, each at most once and
+/// until it returns false. `cursor` then follows the last one.
+template <typename Map>
+void visit_in_turn(Map& map, typename Map::key_type& cursor, const auto& visit) {
+  auto entry = map.lower_bound(cursor);
+  for (std::size_t count = 0; count < map.size(); ++count, ++entry) {
+    entry = entry == map.end() ? map.begin() : entry;
+    cursor = entry->first + 1;
+    if (!visit(entry->first, entry->second)) {
+      return;
+    }
+  }
+}
+
 /// Numbers the datagrams of one stream at its source. Each (channel, subchannel) is a substream
 /// with its own indices, which continue across connections.
 class StreamSender {
@@ -34,8 +56,16 @@ class StreamSender {
   /// States that no receiver should wait for the datagrams so far that did not take `route`.
   void abandon_other_routes(RouteId route);
 
-  /// Returns the progress of all substreams. If they are too many, the active ones take turns.
-  [[nodiscard]] std::vector<SubstreamProgress> collect_progress(TimePoint now);
+  /// Sets the channels that the holder of a robot's lease reads, or nothing without a holder.
+  void set_holder_channels(const std::optional<ChannelSet>& channels);
+  [[nodiscard]] bool is_read_by_holder(ChannelId channel) const {
+    return holder_channels_ && (*holder_channels_)[channel];
+  }
+
+  /// Returns the progress of all substreams. If they are too many, the active ones take turns, and
+  /// with `is_final` all do.
+  [[nodiscard]] std::vector<SubstreamProgress> collect_progress(TimePoint now,
+                                                                bool is_final = false);
 
  private:
   struct Substream {
@@ -52,10 +82,12 @@ class StreamSender {
     /// The values of `latest_deadline` and `next_index` after each unexpired batch.
     std::deque<std::pair<TimePoint, std::uint64_t>> batch_ends;
     std::uint64_t expired_end = 0;
+    std::uint64_t holder_start = 0;  ///< See SubstreamProgress.
   };
 
   std::map<SubstreamId, Substream> substreams_;
   SubstreamId progress_cursor_ = 0;  ///< Where the next collect_progress starts.
+  std::optional<ChannelSet> holder_channels_;
 };
 
 }  // namespace mpdgram::takeover
