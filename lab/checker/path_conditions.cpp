@@ -103,7 +103,25 @@ bool has_shared_capacity(const scenario::Scenario& scenario,
          });
 }
 
+bool is_lossless(const scenario::PathSpec& path) {
+  return path.via.empty() && std::ranges::all_of(emulation::kDirections, [&](auto direction) {
+           const scenario::LinkSettings& link = path.link[direction];
+           return !link.trace && !link.state &&
+                  std::ranges::all_of(link.numbers, [](const auto& entry) {
+                    using enum scenario::LinkKey;
+                    return entry.first == delay_ms || entry.first == jitter_ms ||
+                           entry.first == rate_mbps || entry.first == mtu_bytes;
+                  });
+         });
+}
+
 }  // namespace
+
+bool has_lossless_network(const scenario::Scenario& scenario) {
+  return std::min(scenario.gateway_capacity_pps, scenario.gateway_ingress_pps) ==
+             emulation::kUnlimitedRate &&
+         std::ranges::all_of(scenario.paths, is_lossless);
+}
 
 bool meets_path_conditions(const scenario::Scenario& scenario,
                            const emulation::NetworkConfig& network,

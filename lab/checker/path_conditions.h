@@ -5,6 +5,9 @@
 
 namespace mpdgram::checker {
 
+/// Returns true if only the events of `scenario` and full queues can lose packets.
+[[nodiscard]] bool has_lossless_network(const scenario::Scenario& scenario);
+
 /// Returns whether `link` has capacity for its robot's load, a round-trip time of at most 100 ms
 /// and at most 0.5% loss, at `time` from the start of traffic. The round-trip time is the worst
 /// case of the link's keys. A link with a trace, or behind a bottleneck with bulk flows, has no

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/duration_math.h"
+#include "lab/checker/path_conditions.h"
 
 namespace mpdgram::checker {
 namespace {
@@ -24,18 +25,6 @@ constexpr Duration kMessageQueueTime = 60ms;
 constexpr Duration kBaselineDuration = 700ms;
 /// How long the transport may need to recover from an event.
 constexpr Duration kEventRecoveryTime = 1s;
-
-bool is_lossless(const scenario::PathSpec& path) {
-  return path.via.empty() && std::ranges::all_of(emulation::kDirections, [&](auto direction) {
-           const scenario::LinkSettings& link = path.link[direction];
-           return !link.trace && !link.state &&
-                  std::ranges::all_of(link.numbers, [](const auto& entry) {
-                    using enum scenario::LinkKey;
-                    return entry.first == delay_ms || entry.first == jitter_ms ||
-                           entry.first == rate_mbps || entry.first == mtu_bytes;
-                  });
-         });
-}
 
 /// The spans count from the start of traffic. Drains in turn are no disturbance, unless a restart
 /// ends the old gateway during the move.
@@ -192,9 +181,7 @@ std::vector<PlannedMoveLoss> find_planned_move_losses(const TakeoverHistory& his
                                                       const Lifecycle& lifecycle,
                                                       const scenario::Scenario& scenario) {
   std::vector<PlannedMoveLoss> losses;
-  if (std::min(scenario.gateway_capacity_pps, scenario.gateway_ingress_pps) !=
-          emulation::kUnlimitedRate ||
-      !std::ranges::all_of(scenario.paths, is_lossless)) {
+  if (!has_lossless_network(scenario)) {
     return losses;
   }
   for (const history::TrueTime move_time : history.planned_move_times) {

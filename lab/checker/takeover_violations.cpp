@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "base/duration_math.h"
+#include "lab/checker/gap_accounting.h"
 #include "lab/checker/planned_moves.h"
 #include "lab/checker/relayed_stream.h"
 
@@ -26,7 +27,7 @@ class TakeoverChecker {
                   const scenario::Scenario& scenario, Duration clock_error)
       : history_(history), lifecycle_(lifecycle), scenario_(scenario), clock_error_(clock_error) {}
 
-  Violations find_violations() {
+  Violations find_violations(bool is_simulated) {
     for (const TakeoverHistory::Delivery& delivery : history_.deliveries) {
       check_delivery(delivery);
     }
@@ -39,12 +40,8 @@ class TakeoverChecker {
     for (const auto& [process, session] : history_.sessions) {
       check_end(process, session);
     }
-    for (const auto& [sender, datagram] :
-         find_planned_move_losses(history_, lifecycle_, scenario_)) {
-      report(Violation::planned_move_loss, datagram->offer_time,
-             "a planned move {} a datagram of {} from {}",
-             datagram->is_accepted ? "lost" : "needlessly refused",
-             scenario_.traffic[datagram->flow].name, describe_process(sender));
+    if (is_simulated) {
+      check_losses();
     }
     for (const StreamFault& fault : find_stream_faults(history_, scenario_)) {
       report(fault.violation, fault.time, "{}", fault.description);
@@ -67,6 +64,19 @@ class TakeoverChecker {
       entry.first_example = fmt::format("robot {} at {:.6f} s: {}", history_.robot,
                                         to_seconds(time - *lifecycle_.get_traffic_start()),
                                         fmt::format(format, arguments...));
+    }
+  }
+
+  void check_losses() {
+    for (const auto& [sender, datagram] :
+         find_planned_move_losses(history_, lifecycle_, scenario_)) {
+      report(Violation::planned_move_loss, datagram->offer_time,
+             "a planned move {} a datagram of {} from {}",
+             datagram->is_accepted ? "lost" : "needlessly refused",
+             scenario_.traffic[datagram->flow].name, describe_process(sender));
+    }
+    for (const StreamFault& fault : find_gap_count_faults(history_, lifecycle_, scenario_)) {
+      report(fault.violation, fault.time, "{}", fault.description);
     }
   }
 
@@ -98,6 +108,11 @@ class TakeoverChecker {
     next_index = std::max(next_index, id.offer_index + 1);
     if (receiver.role == ProcessRole::robot && !is_exempt(channel)) {
       check_exclusion(time, id.sender);
+    }
+    if (id.sender.role == ProcessRole::gateway && datagram->epoch != 0 &&
+        datagram->epoch != record.connection.epoch) {
+      report(Violation::outcome_contradiction, time,
+             "{} received {} in another epoch than its outcome names", receiver_name, flow_name);
     }
     if (is_copy && datagram->outcome == Outcome::refused) {
       report(Violation::outcome_contradiction, time, "{} observed {}, which was refused",
@@ -248,12 +263,7 @@ class TakeoverChecker {
 Violations find_takeover_violations(const TakeoverHistory& history, const Lifecycle& lifecycle,
                                     const scenario::Scenario& scenario, Duration clock_error,
                                     bool is_simulated) {
-  Violations violations =
-      TakeoverChecker{history, lifecycle, scenario, clock_error}.find_violations();
-  if (!is_simulated) {
-    violations.entries[static_cast<std::size_t>(Violation::planned_move_loss)] = {};
-  }
-  return violations;
+  return TakeoverChecker{history, lifecycle, scenario, clock_error}.find_violations(is_simulated);
 }
 
 }  // namespace mpdgram::checker

@@ -157,7 +157,27 @@ TEST_F(TakeoverViolationsTest, FindsFaultsOfDatagramsEndToEnd) {
                                              "outcome_contradiction", "missing_outcome"));
 }
 
+TEST_F(TakeoverViolationsTest, LastCommandsOfLeaseNeedGapsOfTheirCount) {
+  scenario.traffic[flow].peer = scenario::TrafficPeer::operator_station;
+  send_command(kAlice, 1s);
+  add_outcome(offer_batch(2s), Outcome::unknown);
+  add_outcome(offer_batch(2s), Outcome::unknown);
+  grant_lease(kSupervisor, 2100ms);
+  report_gap(1, 2200ms);
+  EXPECT_THAT(list_violations(), ElementsAre("unreported_gap"));
+  report_gap(2, 2300ms);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(TakeoverViolationsTest, FindsGapForDatagramThatOperatorHasNotMissed) {
+  receiver = kAlice;
+  add_record(kAlice, 0s, history::ConnectedRecord{kConnection});
+  report_gap(0, 1s);
+  EXPECT_THAT(list_violations(), ElementsAre("unreported_gap"));
+}
+
 TEST_F(TakeoverViolationsTest, FindsFaultsOfRelayedStream) {
+  scenario.traffic[flow].peer = scenario::TrafficPeer::operator_station;
   receiver = kAlice;
   add_record(kAlice, 0s, history::ConnectedRecord{kConnection});
   for (std::uint32_t index = 0; index < 3; ++index) {

@@ -99,6 +99,18 @@ def test_gap_of_a_relayed_loss_must_not_be_late(history):
     assert count_violations(relay_checks.check_relayed_losses_have_gaps, mutated) == 1
 
 
+def test_loss_at_the_edge_of_a_lease_needs_a_gap(history):
+    robot = SWITCHED_ROBOTS[0]
+    lost = find_delivery(history, robot, "station-0", index=1)
+    call = records.AccessCall("station-0", "acquire", robot, True, lost.time, lost.time)
+    mutated = replace(
+        history, access_calls=[*history.access_calls, call], exits=[], events=[], gaps=[],
+        deliveries=[delivery for delivery in history.deliveries if delivery is not lost])
+    baseline = replace(mutated, deliveries=history.deliveries)
+    assert (count_violations(relay_checks.check_relayed_losses_have_gaps, mutated)
+            == count_violations(relay_checks.check_relayed_losses_have_gaps, baseline) + 1)
+
+
 def test_planned_move_ends_no_connection_of_an_operator(history):
     reset = next(event for event in history.events
                  if (event.node, event.kind) == ("station-0", "reset"))

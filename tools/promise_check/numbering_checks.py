@@ -73,13 +73,19 @@ def can_have_missed_numbers(history: History, previous: Delivery, delivery: Deli
 
 
 def check_renumbering_is_minimal(history: History) -> Iterator[str]:
-    """An application sees the connection's number, or the first unused one if that is taken."""
+    """An application sees the connection's number, or the first unused one if that is taken.
+
+    Only a command can take a number of another connection: of the old one while a move awaits that
+    gateway's applications, and of the new one afterwards.
+    """
     known: list[Delivery | Gap | Discard] = [*history.deliveries, *history.gaps, *history.discards]
     used_positions = {record[:4] for record in known if NODES[record.node].is_drivable}
     predecessors = {delivery.payload_id: previous
                     for previous, delivery in pairwise(list_downlink_deliveries(history))}
     for (stream, sequence), delivery in list_renumbered_deliveries(history):
-        if (delivery.epoch, delivery.sequence) < (stream.epoch, sequence):
+        if delivery.epoch != stream.epoch and not is_operator(delivery.sender):
+            yield f"{delivery} names another connection than its packet, which is of {stream}"
+        elif delivery.epoch == stream.epoch and delivery.sequence < sequence:
             yield f"{delivery} precedes its packet, which has {sequence} in {stream}"
         elif (delivery.sequence > 0 and (*delivery[:3], delivery.sequence - 1) not in used_positions
               and (previous := predecessors.get(delivery.payload_id))

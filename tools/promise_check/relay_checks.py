@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 from .control_checks import can_be_new_takeover
 from .delivery_checks import can_have_missed_expiry, find_repetitions
-from .history import History, Position, get_incoming_stream, get_outgoing_stream, is_operator
+from .history import (History, Position, get_incoming_stream, get_outgoing_stream, is_operator,
+                      is_supervisor)
 from .plan import LEASE_DURATION_S, NODES
 from .receipt_checks import was_forwarded_in_time, was_read_in_time
 from .records import ConnectionEvent, Delivery, Discard, Gap, Offer, Outcome
@@ -16,6 +17,8 @@ from .records import ConnectionEvent, Delivery, Discard, Gap, Offer, Outcome
 ACTIVITY_INTERVAL_S = 0.1
 # A stalled host delivers in no interval, so it extends the time that a notice may take.
 NOTICE_ACTIVITY_INTERVAL_COUNT = 15
+# A connection that carries no status for this long has been reset.
+FINAL_GAP_TIMEOUT_S = 10.0
 
 Flow = tuple[str, str, int]  # A sender, a robot and a channel.
 
@@ -68,19 +71,42 @@ def group_losses(history: History) -> dict[tuple[str, str], list[Loss]]:
 
 
 def is_interrupted(history: History, loss: Loss) -> bool:
-    """Return whether a reset, a restart or the end of a takeover can have replaced the gap."""
+    """Return whether a reset or a restart can have replaced the gap."""
     previous, successor = loss.previous, loss.successor
     start_time = history.get_offer_time(previous)
     if (history.find_exit(successor.node, start_time).time <= successor.time
             or history.has_client_kill(successor.node, start_time, successor.time)):
         return True
-    if is_operator(successor.sender) and can_be_new_takeover(history, previous, successor):
+    if (is_operator(successor.sender)
+            and history.find_exit(successor.sender, start_time).time <= successor.time):
         return True
     if is_operator(successor.node):
         return history.has_reset(previous, successor)
     return any(event.node == successor.node and event.kind == "reset"
                and previous.epoch <= event.epoch < successor.epoch and not event.is_planned_move
                for event in history.events)
+
+
+def is_at_lease_edge(history: History, loss: Loss) -> bool:
+    return is_operator(loss.successor.sender) and can_be_new_takeover(
+        history, loss.previous, loss.successor)
+
+
+def can_lack_final_gap(history: History, loss: Loss) -> bool:
+    """Return whether the count of an ended takeover's commands need not have reached the receiver.
+
+    A gateway forwards no count after a narrower grant, and an observer learns of no command of a
+    supervisor that has not got the lease. A reset or an exit can precede the gap.
+    """
+    successor = loss.successor
+    end_time = successor.time + FINAL_GAP_TIMEOUT_S
+    return (any(grant.node == successor.sender for grant in history.grants)
+            or (is_operator(successor.node) and is_supervisor(successor.sender))
+            or min(history.find_exit(node, loss.offer.time).time
+                   for node in (successor.node, successor.robot)) <= end_time
+            or history.has_client_kill(successor.node, successor.time, end_time)
+            or any(event[:2] == successor[:2] and event.kind == "reset"
+                   and successor.time <= event.time <= end_time for event in history.events))
 
 
 def get_notice_deadline(active_times: list[float], successor: Delivery) -> float:
@@ -90,7 +116,10 @@ def get_notice_deadline(active_times: list[float], successor: Delivery) -> float
 
 
 def check_relayed_losses_have_gaps(history: History) -> Iterator[str]:
-    """Each loss soon has a gap number of its own, between the two deliveries that surround it."""
+    """Each loss soon has a gap number of its own, between the two deliveries that surround it.
+
+    At the edge of a lease, its gap may also follow the first command of the next lease.
+    """
     notice_times: dict[tuple[str, str], dict[tuple[int, int], float]] = defaultdict(dict)
     notices: list[Gap | Discard] = [*history.gaps, *history.discards]
     for gap in notices:
@@ -99,11 +128,17 @@ def check_relayed_losses_have_gaps(history: History) -> Iterator[str]:
         unused_gaps = sorted(notice_times[receiver])
         active_times = sorted({delivery.time // ACTIVITY_INTERVAL_S * ACTIVITY_INTERVAL_S
                                for delivery in history.deliveries if delivery.node == receiver[0]})
-        for loss in losses:
+        for loss in sorted(losses, key=lambda loss: is_at_lease_edge(history, loss)):
             if is_interrupted(history, loss):
                 continue
             index = bisect.bisect(unused_gaps, get_position(loss.previous))
-            if index < len(unused_gaps) and unused_gaps[index] < get_position(loss.successor):
+            if is_at_lease_edge(history, loss):
+                if index < len(unused_gaps):
+                    del unused_gaps[index]
+                elif not (can_lack_final_gap(history, loss)
+                          or can_have_missed_expiry(history, loss.successor)):
+                    yield f"{loss.offer} was lost at the edge of a lease, without a gap or a reset"
+            elif index < len(unused_gaps) and unused_gaps[index] < get_position(loss.successor):
                 time = notice_times[receiver][unused_gaps.pop(index)]
                 if time > get_notice_deadline(active_times, loss.successor):
                     yield f"{loss.offer} was lost before {loss.successor}, and reported at {time}"
