@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "daemon/config/issuer_reloader.h"
 #include "daemon/config/peer_reloader.h"
 #include "daemon/support.h"
 
@@ -17,6 +18,20 @@ TEST_F(PeerFileTest, AcceptsByteOrderMarkCrlfTabsAndComments) {
   const std::string key = make_public_key();
   const auto path = write_file("robots", "\xEF\xBB\xBF# fleet\r\n\r\n r-1\t " + key + " # new\r\n");
   EXPECT_THAT(load_peers(path, {}).value(), ElementsAre(Peer{"r-1", *parse_public_key(key)}));
+}
+
+TEST_F(PeerFileTest, RefusesIssuerKeysForWhichAnybodyCanSign) {
+  for (const std::string key : {"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=",
+                                "JuiVj8KyJ7BFw/SJ8u+Y8NXfrAXTxjM5sTgCiG1T/IU="}) {
+    const std::string valid_line = make_line("valid");
+    IssuerSettings settings{write_file("issuers", valid_line)};
+    ASSERT_TRUE(load_issuers(settings, ""));
+    IssuerReloader reloader{settings};
+    write_file("issuers", fmt::format("{}weak {}\n", valid_line, key));
+    reloader.poll_file(true, [] { ADD_FAILURE() << "the weak key is in use"; });
+    EXPECT_THAT(reloader.get_error(), HasSubstr("not a valid public key for weak"));
+    EXPECT_FALSE(load_issuers(settings, ""));
+  }
 }
 
 TEST_F(PeerFileTest, AcceptsEmailAddresses) {

@@ -38,16 +38,19 @@ std::optional<Secret> KeyPair::compute_shared_secret(const PublicKey& peer_key) 
 }
 
 bool has_small_order(PublicKey key) {
-  // Little-endian: 0, 1, the two coordinates of order 8, p - 1, p and p + 1.
-  constexpr std::array<std::string_view, 7> kCoordinates{
+  // Little-endian: 0, 1, the two coordinates of order 8 of X25519 and of Ed25519, p - 1, p and p
+  // + 1.
+  constexpr std::array<std::string_view, 9> kCoordinates{
       "0000000000000000000000000000000000000000000000000000000000000000",
       "0100000000000000000000000000000000000000000000000000000000000000",
       "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
       "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+      "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+      "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
       "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
       "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
       "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"};
-  key.bytes.back() &= std::byte{0x7F};  // X25519 ignores the top bit.
+  key.bytes.back() &= std::byte{0x7F};  // The top bit is unused, or a sign.
   return std::ranges::count(kCoordinates, fmt::format("{:02x}", fmt::join(key.bytes, ""))) > 0;
 }
 

@@ -25,7 +25,7 @@ class KeyPair {
   PublicKey public_key_;
 };
 
-/// Returns true if compute_shared_secret rejects `key`, without the cost of trying it.
+/// Returns true if compute_shared_secret rejects `key`, or anybody can sign for it.
 [[nodiscard]] bool has_small_order(PublicKey key);
 
 [[nodiscard]] PrivateKey draw_private_key(RandomSource& random);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "core/crypto/key_pair.h"
 #include "daemon/common/logging.h"
 #include "daemon/config/peer_update.h"
 
@@ -11,6 +12,20 @@ namespace {
 
 /// A shell redirection leaves 0 bytes until its command prints.
 constexpr std::chrono::seconds kEmptyIssuersFileDelay{3};
+
+/// Removes the keys for which anybody can sign, and returns an error for one of them.
+Result<void> remove_weak_issuers(const std::filesystem::path& path, std::vector<Peer>& issuers) {
+  Result<void> result;
+  std::erase_if(issuers, [&](const Peer& issuer) {
+    const bool is_weak = crypto::has_small_order(issuer.public_key);
+    if (is_weak) {
+      result = make_error(ErrorCode::invalid_key, "{}: {} is not a valid public key for {}",
+                          path.string(), to_string(issuer.public_key), issuer.name);
+    }
+    return is_weak;
+  });
+  return result;
+}
 
 }  // namespace
 
@@ -25,8 +40,9 @@ Result<void> load_issuers(IssuerSettings& settings, std::string_view fleet_name)
   if (settings.audience.empty()) {
     settings.audience = fleet_name.empty() ? grant::kDefaultAudience : fleet_name;
   }
-  return load_peers(settings.path, {}).map([&](std::vector<Peer> issuers) {
+  return load_peers(settings.path, {}).and_then([&](std::vector<Peer> issuers) {
     settings.issuers = std::move(issuers);
+    return remove_weak_issuers(settings.path, settings.issuers);
   });
 }
 
@@ -57,7 +73,10 @@ void IssuerReloader::poll_file(bool is_requested, const std::function<void()>& a
   if (std::exchange(loaded_change_count_, change_count) == change_count) {
     return;
   }
-  const PeerUpdate update = update_peers(settings_.issuers, file, read_peer_file({}));
+  PeerUpdate update = update_peers(settings_.issuers, file, read_peer_file({}));
+  if (const auto result = remove_weak_issuers(settings_.path, update.peers); !result) {
+    update.errors.push_back(result.error().message);
+  }
   error_ = update.summarize_errors();
   if (!error_.empty()) {
     log_message(LogLevel::error, "reload failed: {}", error_);
