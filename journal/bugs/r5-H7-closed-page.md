@@ -18,4 +18,4 @@ The worker destroys the page. Its station hands over the objects whose destructo
 
 ## Test
 
-`test_page_closes_while_its_worker_learns_gateway_lists` under ThreadSanitizer, `test_page_opens_while_the_disk_stalls` and `PageSlotsTest.ClosedPagesKeepTheirDirectoriesAndCountOnlyUpToTwiceTheLimit`
+`test_worker_destroys_closed_pages_while_the_disk_stalls`, `test_page_opens_while_the_disk_stalls` and `PageSlotsTest.ClosedPagesKeepTheirDirectoriesAndCountOnlyUpToTwiceTheLimit`

@@ -305,9 +305,20 @@ def test_every_worker_keeps_the_gateways_that_one_page_has_learned(
     successor.wait_for_log("operator/bob")
 
 
-def test_page_closes_while_its_worker_learns_gateway_lists(
+@contextlib.contextmanager
+def stall_reads(path: Path) -> Iterator[None]:
+    """Replaces `path` by a FIFO, whose reads block until the end of the with statement."""
+    fifo_path = path.with_name("fifo")
+    os.mkfifo(fifo_path)
+    with open(fifo_path, "r+b", buffering=0):
+        fifo_path.replace(path)
+        yield
+        path.unlink()
+
+
+def test_worker_destroys_closed_pages_while_the_disk_stalls(
         fleet: Fleet, clients: ClientGroup) -> None:
-    """ThreadSanitizer reports it if another thread destroys the page's core."""
+    """ThreadSanitizer reports it if another thread reads the worker's gateway list."""
     authority = fleet.create_authority()
     absent_gateway = f"{fleet.generate_key('unused.key')}@{fleet.open_application().address}"
     list_path = fleet.write_gateway_list(fleet.directory / "gateways.txt",
@@ -315,13 +326,25 @@ def test_page_closes_while_its_worker_learns_gateway_lists(
     site = Site(fleet, clients, f"--authority={authority.public_key}",
                 gateway_arguments=[f"--gateways={list_path}"])
     driver = site.open_driver()
-    for version in range(2, 5):
-        for page in [site.console.open_page("bob") for _ in range(2)]:  # One for each worker.
+
+    def count_timers() -> int:
+        """Each page's core has some."""
+        count = 0
+        for path in Path(f"/proc/{site.console.popen.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                count += "timerfd" in os.readlink(path)
+        return count
+
+    timer_count = count_timers()
+    with stall_reads(site.console.state_directory / "pages/2/last-run"):
+        # The workers take the slots in turn, so the driver's gets the second and the fourth page.
+        for page in [site.console.open_page("bob") for _ in range(4)]:
             page.__exit__()
-        fleet.write_gateway_list(list_path, f"version {version}\n{site.gateway.contact}\n"
-                                 + version % 2 * f"{absent_gateway}\n")
-        site.console.wait_for_log(f"learned version {version}")
+        wait_until(lambda: count_timers() == timer_count, "the closed pages' cores are destroyed")
+        fleet.write_gateway_list(list_path, f"version 2\n{site.gateway.contact}\n")
+        site.console.wait_for_log("learned version 2")
     site.send_command(driver, b"go")
+    assert site.console.stop() == 0
 
 
 def test_page_opens_while_the_disk_stalls(fleet: Fleet, site: Site) -> None:
@@ -329,14 +352,9 @@ def test_page_opens_while_the_disk_stalls(fleet: Fleet, site: Site) -> None:
     site.gateway.contact = site.gateway.contact.replace("127.0.0.1", "localhost")
     site.console = Console(fleet, [site.gateway], site.issuer, site.issuers_path)
     driver = site.open_driver()
-    for name in ("gateway-addresses", "pages/1/gateway-addresses"):
-        # A read of a FIFO blocks for as long as this test has it open.
-        path = site.console.state_directory / name
-        os.mkfifo(path.with_name("fifo"))
-        fleet.callback(os.close, os.open(path.with_name("fifo"), os.O_RDWR))
-        path.with_name("fifo").replace(path)
-    site.console.open_page("bob")
-    site.send_command(driver, b"go")
+    with stall_reads(site.console.state_directory / "pages/1/gateway-addresses"):
+        site.console.open_page("bob")
+        site.send_command(driver, b"go")
 
 
 def test_tls_reloads_its_certificate_and_a_full_console_says_so(

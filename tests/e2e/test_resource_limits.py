@@ -23,7 +23,8 @@ class ThreadLimit:
         self.path, library = directory / "thread-limit", directory / "thread_limit.so"
         source = Path(__file__).with_name("thread_limit.c")
         subprocess.check_call(["cc", "-shared", "-fPIC", "-D_GNU_SOURCE", source, "-o", library])
-        script = 'ASAN_OPTIONS=$ASAN_OPTIONS:verify_asan_link_order=0 LD_PRELOAD=$0 exec "$@"'
+        script = ('ASAN_OPTIONS=$ASAN_OPTIONS:verify_asan_link_order=0 LD_PRELOAD=$0 '
+                  'TSAN_OPTIONS=$TSAN_OPTIONS:atexit_sleep_ms=0 exec "$@"')
         self.prefix = ["env", f"THREAD_LIMIT_FILE={self.path}", "sh", "-c", script, str(library)]
 
     def set_limit(self, thread_count: int) -> list[str]:

@@ -53,8 +53,9 @@ ResourceAmounts compute_capacity(const GatewayServiceConfig& config) {
 
 class GatewayDaemon {
  public:
+  /// If a thread cannot start, `supervisor` keeps its workers, to which the endpoints refer.
   GatewayDaemon(const GatewayServiceConfig& config, gateway::SharedPeerDirectory directory,
-                Supervisor supervisor)
+                Supervisor&& supervisor)
       : context_{config, SharedChannelState{config.endpoint.state_directory}},
         peers_(std::move(directory)),
         reloader_(config.robots_path, config.operators_path, config.endpoint.robots,
