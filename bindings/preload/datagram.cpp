@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "bindings/preload/discard_history.h"
 #include "bindings/preload/interposition.h"
 #include "runtime/io/clock.h"
 
@@ -19,6 +20,17 @@ Value load_value(const std::byte* data) {
   Value value{};
   std::memcpy(&value, data, sizeof(value));
   return value;
+}
+
+/// Turns a conditional gap into a gap notice, or returns false if its condition does not hold.
+bool resolve_conditional_gap(const receipts::Header& header, std::span<std::byte> payload) {
+  constexpr std::size_t kTypeOffset = 1;
+  constexpr std::byte kGapType{1};
+  if ((header.flags & receipts::Header::kIsConditionalGap) == 0 || payload.size() <= kTypeOffset) {
+    return true;
+  }
+  payload[kTypeOffset] = kGapType;
+  return was_discarded(receipts::complement_token(header.token));
 }
 
 }  // namespace
@@ -59,7 +71,8 @@ bool Datagram::remove_headers(int descriptor, Duration margin) {
       continue;
     }
     const Deadline deadline = compute_deadline(descriptor, message_, *header);
-    const bool has_expired = io::read_host_time() >= deadline.subtract_margin(margin);
+    const bool has_expired = io::read_host_time() >= deadline.subtract_margin(margin) ||
+                             !resolve_conditional_gap(*header, segment.subspan(kHeaderSize));
     if (!has_expired) {
       const auto payload = segment.subspan(kHeaderSize);
       std::memmove(data_.data() + size_, payload.data(), payload.size());
@@ -75,9 +88,8 @@ bool Datagram::remove_headers(int descriptor, Duration margin) {
   return has_live_segment;
 }
 
-std::uint64_t Datagram::get_token_prefix() const {
-  const std::byte* const token = segments_.front().header.token.data();
-  return load_value<std::uint64_t>(token) ^ load_value<std::uint64_t>(token + 8);
+std::uint64_t Datagram::get_token_hash() const {
+  return hash_token(segments_.front().header.token);
 }
 
 std::size_t Datagram::copy_to(mmsghdr& entry, int flags) const {

@@ -52,7 +52,7 @@ class Datagram {
     return {segments_.data(), segment_count_};
   }
   /// Returns a value that identifies a datagram with segments.
-  [[nodiscard]] std::uint64_t get_token_prefix() const;
+  [[nodiscard]] std::uint64_t get_token_hash() const;
 
  private:
   void copy_control_messages(msghdr& message) const;

@@ -208,7 +208,8 @@ void QueueReader::record_report(Report::Kind kind) {
 void QueueReader::report_expired_segments() {
   const Datagram& datagram = workspace_->datagram;
   for (const Datagram::Segment& segment : datagram.get_segments()) {
-    if (segment.is_expired && socket_.get_state().peeked_token != datagram.get_token_prefix()) {
+    if (segment.is_expired && segment.deadline.time != kNever &&
+        socket_.get_state().peeked_token != datagram.get_token_hash()) {
       workspace_->receipts.add_token(receipts::ReceiptType::expired, datagram.get_source(),
                                      segment.header);
     }
@@ -255,7 +256,7 @@ bool QueueReader::peek_datagram(mmsghdr& message, int flags) {
   has_described_ = !datagram.get_segments().empty();
   if (has_described_ && copied_size > 0 &&
       (copied_size > kMaxProbeSize || copied_size == datagram.get_size())) {
-    socket_.get_state().peeked_token = datagram.get_token_prefix();
+    socket_.get_state().peeked_token = datagram.get_token_hash();
   }
   return true;
 }

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "bindings/preload/discard_history.h"
 #include "bindings/preload/interposition.h"
 #include "bindings/preload/udp_socket.h"
 
@@ -46,6 +47,9 @@ SocketName make_destination(const SocketName& source, std::uint16_t port) {
 
 void ReceiptBatch::add_token(receipts::ReceiptType type, const SocketName& source,
                              const receipts::Header& header) {
+  if (type == receipts::ReceiptType::expired) {
+    record_discard(header.token);
+  }
   const SocketName destination = make_destination(source, header.receipt_port.value());
   if (token_count_ == tokens_.size() || type != type_ ||
       std::memcmp(&destination.ipv6, &destination_.ipv6, sizeof(destination.ipv6)) != 0) {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <netinet/in.h>
-#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -16,6 +15,7 @@
 #include "bindings/preload/datagram.h"
 #include "bindings/preload/interposition.h"
 #include "bindings/preload/process_settings.h"
+#include "bindings/preload/shared_table.h"
 #include "runtime/io/clock.h"
 
 namespace mpdgram::preload {
@@ -28,7 +28,6 @@ constexpr std::uint32_t kUnclassified = 0;
 constexpr std::uint32_t kBeingClassified = UINT32_MAX - 1;
 constexpr std::uint32_t kOtherFile = UINT32_MAX;
 
-constexpr std::size_t kSocketStateCount = 65536;
 constexpr int kMaxSpinCount = 4096;
 /// A waiter takes the lock from a stopped or killed holder after about 0.25 s. It counts its
 /// sleeps, because a clock would also count a pause of the whole host.
@@ -39,25 +38,10 @@ constexpr timespec kLockRetryInterval = io::to_timespec(std::chrono::microsecond
 constinit std::array<std::atomic<std::uint32_t>, kMaxDescriptorCount> descriptor_cache{};
 /// Exceeds every descriptor whose entry has been an inode number.
 constinit std::atomic<std::size_t> udp_descriptor_end = 0;
-constinit std::atomic<SocketState*> socket_states = nullptr;
-/// Used if the shared mapping fails.
-constinit std::array<SocketState, kSocketStateCount> private_socket_states{};
+constinit SharedTable<SocketState> socket_states;
 constinit thread_local std::atomic<bool> holds_queue_lock = false;
 
-SocketState* get_socket_states() {
-  SocketState* states = socket_states.load();
-  if (states != nullptr) [[likely]] {
-    return states;
-  }
-  void* const mapping = mmap(nullptr, sizeof(private_socket_states), PROT_READ | PROT_WRITE,
-                             MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  auto* const new_states =
-      mapping == MAP_FAILED ? private_socket_states.data() : static_cast<SocketState*>(mapping);
-  return socket_states.compare_exchange_strong(states, new_states) ? new_states : states;
-}
-
-/// The mapping must precede any fork.
-[[gnu::constructor]] void map_socket_states() { get_socket_states(); }
+[[gnu::constructor]] void map_socket_states() { (void)socket_states.get_entry(0); }
 
 int read_socket_option(int descriptor, int name) {
   int value = -1;
@@ -170,9 +154,7 @@ PrivateSocket open_private_socket(int family, int min_descriptor) {
 }
 
 UdpSocket::UdpSocket(int descriptor, std::uint32_t inode)
-    : descriptor_(descriptor),
-      inode_(inode),
-      state_(&get_socket_states()[inode % kSocketStateCount]) {}
+    : descriptor_(descriptor), inode_(inode), state_(&socket_states.get_entry(inode)) {}
 
 bool UdpSocket::is_blocking() const {
   const ErrnoGuard errno_guard;

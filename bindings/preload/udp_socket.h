@@ -24,7 +24,7 @@ struct alignas(32) SocketState {
 
   std::atomic<ReportEntry> report_entry;
   std::atomic<TimePoint> revocation_time;   ///< Of the report.
-  std::atomic<std::uint64_t> peeked_token;  ///< See Datagram::get_token_prefix.
+  std::atomic<std::uint64_t> peeked_token;  ///< See Datagram::get_token_hash.
   std::atomic<bool> is_locked;
 };
 

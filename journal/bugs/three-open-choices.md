@@ -1,7 +1,7 @@
 # Open: three choices that surprise users
 
 A model that tested receipts, `mpdgram exec` and signed lists found them. No fix was built, and the options were rejected by reasoning.
-The second has since been addressed: see r5-H9-exec-readiness.md.
+The first two have since been addressed: see r5-E2-discards-without-gap.md and r5-H9-exec-readiness.md.
 
 | Issue | Options, and what each would cost | Expected failure |
 | --- | --- | --- |

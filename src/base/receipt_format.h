@@ -1,6 +1,6 @@
 #pragma once
 
-// The datagrams of a UDP channel with `receipts = true`: header version 2, and the receipt that
+// The datagrams of a UDP channel with receipts: header version 2, and the receipt that
 // answers it. docs/reference/channel-formats.md has the layouts. The preloaded library includes
 // this file, so it must need no library at link time.
 
@@ -21,10 +21,18 @@ inline constexpr std::uint8_t kVersion = 2;
 /// Identifies one datagram. It is opaque to applications.
 using Token = std::array<std::byte, 16>;
 
+[[nodiscard]] inline Token complement_token(Token token) {
+  std::ranges::transform(token, token.begin(), [](std::byte value) { return ~value; });
+  return token;
+}
+
 /// Precedes exactly the bytes that the channel would send with `receipts = false`.
 struct Header {
   static constexpr std::uint8_t kIsNotice = 1;  ///< No deadline and no token. It needs no receipt.
   static constexpr std::uint8_t kHasVersion1Header = 2;  ///< The channel has `header = true`.
+  /// The notice is a gap if the application has discarded the datagram whose token is the bitwise
+  /// complement of `token`.
+  static constexpr std::uint8_t kIsConditionalGap = 4;
 
   std::array<std::uint8_t, 8> magic = kMagic;
   std::uint8_t version = kVersion;

@@ -2,7 +2,6 @@
 
 #include "base/random_source.h"
 #include "daemon/channel_fixture.h"
-#include "known_issues/expected_failure.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -212,20 +211,105 @@ TEST_F(ReceiptTest, ReceiptAtDataPortIsIgnoredButReplyOfItsFormatIsPayload) {
   EXPECT_THAT(dispositions, ElementsAre(unknown));
 }
 
-TEST_F(ReceiptTest, GapNoticeOfDiscardedDatagramPrecedesReset) {
+TEST_F(ReceiptTest, ResetFollowsConditionalGapAtOnceAndNoNoticeFollowsIt) {
+  config.has_header = true;
+  for (const auto& [is_announced, pause] : {std::pair{true, 0s}, {true, 60s}, {false, 0s}}) {
+    workers.clear();
+    get_application() = {};
+    get_application().is_announced = is_announced;
+    open_channel();
+    write_datagram("expires");
+    run_for(pause);
+    const Event reset{.detail = Reset{}};
+    get_ports().handle_event(reset, "r0");
+    const VirtualDatagram datagram = get_application().read_datagram().value();
+    if (is_announced) {
+      const VirtualDatagram notice = get_application().read_datagram().value();
+      EXPECT_NE(get_header(notice).flags & receipts::Header::kIsConditionalGap, 0);
+      EXPECT_EQ(get_header(notice).token, receipts::complement_token(get_header(datagram).token));
+      EXPECT_THAT(notice.text, testing::EndsWith(encode_notice({RecordType::conditional_gap, 1})));
+    }
+    EXPECT_THAT(read_texts(),
+                ElementsAre(testing::EndsWith(encode_notice(make_header_record(reset).value()))));
+    run_for(lifetime + 1ms);
+    send_receipt(datagram, ReceiptType::expired);
+    run_for(11ms);
+    EXPECT_THAT(read_texts(), IsEmpty());
+    EXPECT_THAT(dispositions, ElementsAre(pause == 0s ? dropped : unknown));
+  }
+}
+
+TEST_F(ReceiptTest, ReportThatLaterReceiptHasOvertakenCausesNotice) {
   config.has_header = true;
   open_channel();
-  write_datagram("expires");
-  get_ports().handle_event({.detail = Reset{}}, "r0");
-  run_for(lifetime + 1ms);
-  send_receipt(get_application().read_datagram().value(), ReceiptType::expired);
+  const VirtualDatagram datagram = write_and_read("expires");
+  run_for(lifetime + 50ms);
+  send_receipt(write_and_read("fresh"));
+  run_for(50ms);
+  send_receipt(datagram, ReceiptType::expired);
   run_for(11ms);
-  const std::vector<std::string> texts = read_texts();
-  const std::string gap_notice = encode_notice({RecordType::gap, 1});
-  ASSERT_THAT(texts,
-              testing::AllOf(testing::SizeIs(2), testing::Contains(testing::EndsWith(gap_notice))));
-  expect_known_issue("A gap notice can follow its connection's reset",
-                     texts.front().ends_with(gap_notice), "the reset notice is first");
+  EXPECT_THAT(read_texts(), ElementsAre(testing::EndsWith(encode_notice({RecordType::gap, 1}))));
+}
+
+TEST_F(ReceiptTest, ReorderedReceiptsLimitNoRobot) {
+  open_channel(1);
+  for (std::size_t step = 0; step < 100; ++step) {
+    std::vector<VirtualDatagram> datagrams;
+    for (int index = 0; index < 20; ++index) {
+      write_datagram(std::string(1200, 'x'), step % 3);
+    }
+    while (const auto datagram = get_application().read_datagram()) {
+      datagrams.insert(datagrams.begin(), *datagram);
+    }
+    for (const VirtualDatagram& datagram : datagrams) {
+      send_receipt(datagram);
+    }
+    run_for(33ms);
+  }
+  EXPECT_THAT(dispositions, Each(delivered));
+}
+
+TEST_F(ReceiptTest, PauseOfIntervalReaderLimitsNoRobotAfterwards) {
+  get_application().buffer_size = 2 << 20;
+  open_channel(1);
+  for (Duration time{}; time < 6s; time += 1ms) {
+    if (time % 100ms == 0ms && (time < 2s || time >= 2400ms)) {
+      while (const auto datagram = get_application().read_datagram()) {
+        const bool is_timely = network.now - datagram->arrival_time < lifetime;
+        send_receipt(*datagram, is_timely ? ReceiptType::read : ReceiptType::expired);
+      }
+    }
+    write_datagram(std::string(1200, 'x'), time / 1ms % 5);
+    run_for(1ms);
+  }
+  EXPECT_GT(get_drop_count(ChannelDropReason::application_expired), 0);
+  for (std::size_t robot_index = 0; robot_index < 5; ++robot_index) {
+    EXPECT_EQ(get_drop_count(ChannelDropReason::application_overflow, robot_index), 0);
+  }
+}
+
+TEST_F(ReceiptTest, GapNoticesOfAbsenceDelayNoDatagramAfterRestart) {
+  config = {.forward = kApplicationAddress, .has_header = true};
+  open_channel(1);
+  network.applications.clear();
+  std::size_t notice_count = 0;
+  Duration max_wait{};
+  for (std::size_t step = 0; step < 20'000; ++step) {
+    if (step >= 5000) {
+      network.applications[kApplicationAddress].buffer_size = 2 << 20;
+    }
+    for (int count = step < 5000 ? 0 : 3; count > 0 && get_application().get_unread_count() > 0;
+         --count) {
+      const VirtualDatagram datagram = get_application().read_datagram().value();
+      notice_count += datagram.text.ends_with("data") ? 0 : 1;
+      max_wait = std::max(max_wait, network.now - datagram.arrival_time);
+    }
+    write_datagram("data", step % 20);
+    dispositions.emplace_back();  // A sequence number of another channel.
+    run_for(1ms);
+  }
+  EXPECT_GT(notice_count, 3900);  // The others were probes of the closed port.
+  EXPECT_LT(max_wait, 75ms);
 }
 
 TEST_F(ReceiptTest, ReceiptPortAvoidsConfiguredPorts) {

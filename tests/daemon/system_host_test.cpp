@@ -90,6 +90,22 @@ class SystemHostTest : public testing::Test, public MockTransport {
   PortSet ports{*this, poller, PortSet::Peers::single};
 };
 
+TEST_F(SystemHostTest, SocketWithoutListenAddressHoldsLargestFrame) {
+  open_channel();
+  append_datagram("request");
+  read_texts(1);
+  const std::array<std::byte, 1200> payload{};
+  for (int count = 0; count < 128; ++count) {
+    application.send_to(channel_address, payload);
+  }
+  const auto count_drops = [&] {
+    const auto drop_counts = ports.copy_counters({}).dropped;
+    return drop_counts[static_cast<std::size_t>(ChannelDropReason::receive_overflow)];
+  };
+  run_until([&] { return sent_texts.size() == 128 || count_drops() > 0; });
+  EXPECT_EQ(count_drops(), 0);
+}
+
 TEST_F(SystemHostTest, BatchArrivesAsSeparateDatagramsInOrderAlsoWithoutSegmentation) {
   open_channel();
   const std::vector<std::string> texts{"aa", "bb", "c", "dd", "eee", "", "", "f"};

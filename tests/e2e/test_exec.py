@@ -219,7 +219,7 @@ class ChannelLink:
         self.port = self.address.split(":")[1]
         link = fleet.start_link(
             gateway_arguments=[f"--channel=id=2,forward={self.address}{fields}"])
-        self.gateway = link.gateway
+        self.gateway, self.robot = link.gateway, link.robot
         self.clients = fleet.enter_context(contextlib.closing(ClientGroup()))
         self._sender = self.clients.attach_client(link.robot)
 
@@ -249,6 +249,34 @@ def test_packaged_and_default_channels_protect_wrapped_program(
 
     link.clients.wait_until(expire_datagram, "the gateway counts an expired datagram")
     assert set(read_output(output_path).split(b";")[:-1]) == {b"live"}
+
+
+def test_gap_notices_of_discarded_datagrams_precede_reset(fleet: Fleet, mpdgram_binary: Path,
+                                                          tmp_path: Path) -> None:
+    link, output_path = ChannelLink(fleet, ",header=true,receipts=true"), tmp_path / "output"
+    record = struct.Struct(">xB2xI8xQ")  # The type, count and sequence number of a header.
+    program = PYTHON_READER.replace("recv(2000)", f"recv(2000)[:{record.size}]")
+    reader = fleet.start_process("reader", mpdgram_binary, "exec", "--", sys.executable, "-c",
+                                 program, link.port, output_path)
+
+    def list_types() -> list[int]:
+        return [kind for kind, _, _ in record.iter_unpack(read_output(output_path))]
+
+    link.send_until(lambda: 0 in list_types(), "it reads a datagram")
+    with reader.pause():
+        stall_count = get_drop_count(link.gateway, "application_stalled")
+        link.clients.wait_until(lambda: link.send_datagram(b"stale", 0.3) or get_drop_count(
+            link.gateway, "application_stalled") > stall_count, "the socket is stalled")
+        link.robot.stop()
+        expiry_ns = read_host_time_ns() + 300_000_000
+        wait_until(lambda: read_host_time_ns() > expiry_ns, "the datagrams expire")
+    wait_until(lambda: 3 in list_types(), "it reads the reset")
+
+    records = list(record.iter_unpack(read_output(output_path)))[:list_types().index(3)]
+    first = next(sequence for kind, _, sequence in records if kind == 0)
+    sequences = {number for kind, count, sequence in records if kind in (0, 1)
+                 for number in range(max(sequence, first), sequence + count)}
+    assert sequences == set(range(first, max(sequences) + 1))
 
 
 def test_packaged_channel_sends_nothing_to_plain_socket_and_says_why(fleet: Fleet) -> None:

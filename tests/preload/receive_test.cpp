@@ -169,6 +169,21 @@ TEST_F(ChannelTest, PassesNoticeWithoutReceipt) {
   EXPECT_THAT(take_receipts(), IsEmpty());
 }
 
+TEST_F(ChannelTest, ConditionalGapBecomesNoticeOnlyForDiscardedDatagram) {
+  send_datagram("discarded", kExpired);
+  send_datagram("used");
+  for (const std::string token : {"used", "discarded", "lost"}) {
+    receipts::Header header = make_header(token, kExpired);
+    header.flags = receipts::Header::kIsNotice | receipts::Header::kIsConditionalGap;
+    header.token = receipts::complement_token(header.token);
+    daemon.send_to(application, encode_datagram(header, "\1\7" + token));
+  }
+  for (const char* const expected_text : {"used", "\1\1discarded", "EAGAIN"}) {
+    EXPECT_EQ(receive_text(descriptor, MSG_DONTWAIT), expected_text);
+  }
+  EXPECT_THAT(take_receipts(), ElementsAre("expired discarded", "read used"));
+}
+
 TEST_F(ChannelTest, FillsScatterListAndSourceAndReportsFullSize) {
   send_datagram("0123456789");
   std::array<char, 7> text{};

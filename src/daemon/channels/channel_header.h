@@ -24,7 +24,8 @@ enum class RecordType : std::uint8_t {
   reset,
   unreachable,
   reachable,
-  refused
+  refused,
+  conditional_gap,  ///< See receipts::Header::kIsConditionalGap.
 };
 
 struct HeaderRecord {

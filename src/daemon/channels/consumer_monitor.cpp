@@ -16,6 +16,8 @@ constexpr Duration kAnnouncementCheckInterval = 100ms;
 constexpr int kReadinessAgeFactor = 20;
 /// The socket of an application that polls is rarely empty, so a recent read counts too.
 constexpr Duration kReadinessTimeout = 500ms;
+/// Of an application's socket, in kernel memory: about 100 notices.
+constexpr std::size_t kMaxBacklogQueueSize = 80'000;
 
 }  // namespace
 
@@ -135,7 +137,7 @@ std::optional<ChannelDropReason> ConsumerMonitor::begin_send(TimePoint now, cons
 }
 
 std::optional<ChannelDropReason> ConsumerMonitor::begin_notice(TimePoint now, const SendSize& size,
-                                                               bool is_urgent) {
+                                                               NoticeUrgency urgency) {
   // After an older sample, the notice could hide that the queue was emptied.
   const auto lock = lock_queue(now, inspector_.get_sample_interval() - kMinSampleInterval, size);
   if (!lock) {
@@ -143,7 +145,9 @@ std::optional<ChannelDropReason> ConsumerMonitor::begin_notice(TimePoint now, co
   }
   const ConsumerQueue& queue = socket_->queue;
   if (queue.may_be_full() ||
-      (!is_urgent && (queue.is_nearly_full() || is_stalled(now, kDefaultLifetime)))) {
+      (urgency == NoticeUrgency::backlog && queue.get_max_size() > kMaxBacklogQueueSize) ||
+      (urgency != NoticeUrgency::urgent &&
+       (queue.is_nearly_full() || is_stalled(now, kDefaultLifetime)))) {
     return ChannelDropReason::application_overflow;
   }
   return reserve_space(size);

@@ -6,6 +6,12 @@
 
 namespace mpdgram::daemon {
 
+enum class NoticeUrgency : std::uint8_t {
+  backlog,  ///< One of many gaps, which wait while the application has other work.
+  normal,
+  urgent,  ///< It does not wait for the end of a stall.
+};
+
 /// Advises one flow whether its application can take more datagrams: not if its port is closed, if
 /// its socket is stalled or full, or if the flow exceeds its share. The advice is an estimate, so
 /// it only decides whether a datagram is sent, and never what became of one that was.
@@ -20,9 +26,9 @@ class ConsumerMonitor {
   /// follow.
   [[nodiscard]] std::optional<ChannelDropReason> begin_send(TimePoint now, const SendSize& size,
                                                             Duration lifetime);
-  /// Like begin_send. A notice that `is_urgent` does not wait for the end of a stall.
+  /// Like begin_send.
   [[nodiscard]] std::optional<ChannelDropReason> begin_notice(TimePoint now, const SendSize& size,
-                                                              bool is_urgent);
+                                                              NoticeUrgency urgency);
   /// See ConsumerQueue::end_send.
   void end_send(TimePoint now, const SendSize& size, bool has_datagrams);
   /// Samples the socket. Returns true while it may hold datagrams of this flow.

@@ -130,8 +130,8 @@ bool ConsumerQueue::has_capacity(const SendSize& size) const {
 }
 
 bool ConsumerQueue::may_be_full() const {
-  return !sample_.max_queue_size && sample_.queue_size + reserved_charge_ + max_sent_charge_ >
-                                        std::max(kDefaultBufferSize, peak_size_) / 8 * 7;
+  return !sample_.max_queue_size &&
+         get_max_size() > std::max(kDefaultBufferSize, peak_size_) / 8 * 7;
 }
 
 }  // namespace mpdgram::daemon

@@ -31,6 +31,10 @@ class ConsumerQueue {
   [[nodiscard]] bool is_nearly_full() const {
     return sample_.max_queue_size && sample_.queue_size > *sample_.max_queue_size / 4 * 3;
   }
+  /// Returns an upper bound on the memory in the queue.
+  [[nodiscard]] std::size_t get_max_size() const {
+    return sample_.queue_size + reserved_charge_ + max_sent_charge_;
+  }
   /// Returns true if the samples lack the size of the buffer, and a default one would be full.
   [[nodiscard]] bool may_be_full() const;
   /// Returns the age of the oldest unread datagram, as of the latest sample.

@@ -8,6 +8,7 @@ namespace {
 /// Beyond this, the last gap grows over the sequence numbers of other channels, unless a datagram
 /// was sent in between. Beyond twice as many, the gaps are urgent.
 constexpr std::size_t kMaxPendingGapCount = 512;
+constexpr std::size_t kMinBacklogGapCount = 4;
 /// Beyond this, the oldest change of reachability is discarded, or else the oldest notice.
 constexpr std::size_t kMaxNoticeCount = 256;
 
@@ -64,6 +65,10 @@ void NoticeQueue::remove_first_notice() {
   if (!gaps.pop_gap() || gaps.empty()) {
     entries_.erase(entries_.begin());
   }
+}
+
+bool NoticeQueue::has_backlog() const {
+  return !entries_.empty() && entries_.front().gaps.get_gaps().size() >= kMinBacklogGapCount;
 }
 
 bool NoticeQueue::is_urgent() const {

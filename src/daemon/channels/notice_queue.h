@@ -18,6 +18,8 @@ class NoticeQueue {
   void remove_first_notice();
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  /// Returns true if the first notice is one of many gaps, as after a stall or a restart.
+  [[nodiscard]] bool has_backlog() const;
   /// Returns true if no datagram may overtake the notices: a change of the connection is among
   /// them, or too many gaps are.
   [[nodiscard]] bool is_urgent() const;

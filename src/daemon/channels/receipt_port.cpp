@@ -81,15 +81,14 @@ receipts::Header ReceiptPort::make_header(std::uint8_t flags) const {
   return header;
 }
 
-std::pair<receipts::Token, std::uint32_t> ReceiptPort::make_token(std::uint32_t tracker_id,
-                                                                  std::uint32_t index) const {
-  const std::uint32_t nonce = host_.draw_secret();
+receipts::Token ReceiptPort::make_token(std::uint32_t tracker_id, std::uint32_t index,
+                                        std::uint32_t nonce) const {
   receipts::Token token{};
   wire::ByteWriter writer{token};
   for (const std::uint32_t field : {secret_, tracker_id, index, nonce}) {
     writer.write_integer<4>(field);
   }
-  return {token, nonce};
+  return token;
 }
 
 }  // namespace mpdgram::daemon

@@ -33,9 +33,10 @@ class ReceiptPort {
 
   /// Returns a header without a deadline and a token. Needs the socket.
   [[nodiscard]] receipts::Header make_header(std::uint8_t flags) const;
-  /// Returns the token of a tracker's datagram `index`, and the random nonce in it.
-  [[nodiscard]] std::pair<receipts::Token, std::uint32_t> make_token(std::uint32_t tracker_id,
-                                                                     std::uint32_t index) const;
+  /// Returns the token of a tracker's datagram `index`. `nonce` is a result of draw_nonce.
+  [[nodiscard]] receipts::Token make_token(std::uint32_t tracker_id, std::uint32_t index,
+                                           std::uint32_t nonce) const;
+  [[nodiscard]] std::uint32_t draw_nonce() const { return host_.draw_secret(); }
 
  private:
   ChannelHost& host_;

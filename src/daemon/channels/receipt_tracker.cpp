@@ -26,8 +26,10 @@ receipts::Header ReceiptTracker::make_header(TimePoint now, const Delivery& deli
       port_.make_header(add_notice_ ? receipts::Header::kHasVersion1Header : 0);
   header.remaining_us = static_cast<std::uint32_t>((delivery.deadline - now) / 1us);
   header.deadline_ns = static_cast<std::uint64_t>(delivery.deadline.time_since_epoch() / 1ns);
-  std::tie(header.token, nonces_[batch_index]) = port_.make_token(
-      id_, first_index_ + static_cast<std::uint32_t>(pending_.size() + batch_index));
+  nonces_[batch_index] = port_.draw_nonce();
+  header.token = port_.make_token(
+      id_, first_index_ + static_cast<std::uint32_t>(pending_.size() + batch_index),
+      nonces_[batch_index]);
   return header;
 }
 
@@ -59,6 +61,10 @@ void ReceiptTracker::handle_receipt(TimePoint arrival_time, receipts::ReceiptTyp
     return;
   }
   PendingDatagram& datagram = pending_[offset];
+  if (offset < answered_count_) {
+    loss_timeout_ =
+        std::clamp(2 * (arrival_time - datagram.answer_time), loss_timeout_, kReorderTimeout);
+  }
   const bool is_delivered =
       type == receipts::ReceiptType::read && arrival_time <= datagram.deadline;
   if (is_delivered) {
@@ -83,13 +89,18 @@ void ReceiptTracker::release_share(TimePoint now, std::size_t count, bool is_mis
   min_wait_ = std::min(min_wait_, wait);
   const bool is_prompt = wait < min_wait_ + ConsumerShare::kMinTargetWait;
   ConsumerShare& share = monitor_.get_share();
-  const std::size_t lost_count = std::max(count - 1, answered_count_) - answered_count_;
-  share.add_losses(now, lost_count);
   for (; answered_count_ < count; ++answered_count_) {
+    pending_[answered_count_].answer_time = now;
     share.remove_datagrams({1, pending_[answered_count_].payload_size}, is_prompt);
   }
-  lag_start_time_ = is_prompt ? kNever : std::min(lag_start_time_, now);
-  has_missed_ = !is_prompt && (has_missed_ || is_missed || lost_count > 0);
+  has_missed_ |= is_missed;
+  count_losses(now);
+  // An application that reads at intervals has long waits, but leaves no backlog.
+  const bool has_backlog =
+      answered_count_ < pending_.size() &&
+      now - pending_[answered_count_].send_time >= min_wait_ + ConsumerShare::kMinTargetWait;
+  lag_start_time_ = has_backlog ? std::min(lag_start_time_, now) : kNever;
+  has_missed_ &= has_backlog;
   // A window would only add to the losses of an application that no other robot shares.
   if (now - kMinLagDuration >= lag_start_time_ && (has_missed_ || share.exceeds_burst()) &&
       share.has_other_flows()) {
@@ -97,7 +108,22 @@ void ReceiptTracker::release_share(TimePoint now, std::size_t count, bool is_mis
   }
 }
 
+void ReceiptTracker::count_losses(TimePoint now) {
+  for (; examined_count_ < answered_count_; ++examined_count_) {
+    const PendingDatagram& datagram = pending_[examined_count_];
+    if (datagram.is_settled) {
+      monitor_.get_share().add_losses(now, std::exchange(lost_count_, 0));
+    } else if (now > datagram.answer_time + loss_timeout_) {
+      ++lost_count_;
+      has_missed_ = true;
+    } else {
+      return;
+    }
+  }
+}
+
 bool ReceiptTracker::handle_timeouts(TimePoint now) {
+  count_losses(now);
   const std::size_t initial_count = pending_.size();
   for (; expired_count_ < pending_.size() && now > pending_[expired_count_].deadline;
        ++expired_count_) {
@@ -110,7 +136,10 @@ bool ReceiptTracker::handle_timeouts(TimePoint now) {
     if (answered_count_ == 0 && std::exchange(has_resumed_, false)) {
       timed_out_.clear();
     }
-    if (add_notice_ && answered_count_ == 0 && timed_out_.size() < kMaxTimedOutCount) {
+    if (answered_count_ > 0 && timed_out_.size() == kMaxTimedOutCount) {
+      timed_out_.erase(timed_out_.begin());
+    }
+    if (datagram.position.peer_name && timed_out_.size() < kMaxTimedOutCount) {
       timed_out_[{first_index_, datagram.nonce}] = datagram.position;
     }
     settle_unconfirmed(datagram);
@@ -119,8 +148,33 @@ bool ReceiptTracker::handle_timeouts(TimePoint now) {
   return pending_.size() < initial_count;
 }
 
+void ReceiptTracker::offer_conditional_gaps(
+    absl::FunctionRef<bool(const Notice&, const receipts::Token&)> send_notice) {
+  const auto offer_gap = [&](Position& position, std::uint32_t index, std::uint32_t nonce) {
+    if (position.peer_name &&
+        send_notice({{RecordType::conditional_gap, 1, position.epoch, position.sequence},
+                     *position.peer_name},
+                    receipts::complement_token(port_.make_token(id_, index, nonce)))) {
+      position.peer_name = nullptr;
+    }
+    return !position.peer_name;
+  };
+  for (std::uint32_t offset = 0; offset < pending_.size(); ++offset) {
+    if (PendingDatagram& datagram = pending_[offset];
+        !datagram.is_settled &&
+        !offer_gap(datagram.position, first_index_ + offset, datagram.nonce)) {
+      return;
+    }
+  }
+  for (auto entry = timed_out_.rbegin(); entry != timed_out_.rend(); ++entry) {
+    if (!offer_gap(entry->second, entry->first.first, entry->first.second)) {
+      return;
+    }
+  }
+}
+
 void ReceiptTracker::report_gap(const Position& position) {
-  if (add_notice_) {
+  if (position.peer_name) {
     add_notice_({{RecordType::gap, 1, position.epoch, position.sequence}, *position.peer_name});
   }
 }
@@ -138,7 +192,7 @@ void ReceiptTracker::remove_settled_datagrams() {
     if (answered_count_ == 0) {
       monitor_.get_share().remove_datagrams({1, datagram.payload_size}, false);
     }
-    for (std::size_t* const count : {&answered_count_, &expired_count_}) {
+    for (std::size_t* const count : {&answered_count_, &examined_count_, &expired_count_}) {
       *count -= std::min<std::size_t>(*count, 1);
     }
   }

@@ -40,12 +40,16 @@ class ReceiptTracker {
   /// Every receipt that had arrived by `now` must have been handled. Returns true if any datagram
   /// has timed out.
   bool handle_timeouts(TimePoint now);
+  /// Offers a conditional gap for each datagram that the application may still discard, until
+  /// `send_notice` returns false. A report of an accepted one then causes no further notice.
+  void offer_conditional_gaps(
+      absl::FunctionRef<bool(const Notice&, const receipts::Token&)> send_notice);
   [[nodiscard]] bool is_empty() const { return pending_.empty(); }
 
  private:
   /// What a gap notice states. The channel's peer may have changed by then.
   struct Position {
-    std::shared_ptr<const std::string> peer_name;  ///< Null without `add_notice_`.
+    std::shared_ptr<const std::string> peer_name;  ///< Null if no notice is needed.
     Epoch epoch = 0;
     SequenceNumber sequence = 0;
   };
@@ -58,12 +62,15 @@ class ReceiptTracker {
     std::size_t payload_size = 0;
     std::uint32_t nonce = 0;
     bool is_settled = false;
+    TimePoint answer_time;  ///< Of the first receipt for it or a later datagram.
   };
 
   void report_gap(const Position& position);
   void settle_unconfirmed(PendingDatagram& datagram);
   /// Updates the flow's share for the first `count` of `pending_`, which have left the socket.
   void release_share(TimePoint now, std::size_t count, bool is_missed);
+  /// Counts the datagrams that a receipt has passed and whose own has not followed.
+  void count_losses(TimePoint now);
   void remove_settled_datagrams();
 
   ReceiptPort& port_;
@@ -75,13 +82,19 @@ class ReceiptTracker {
   std::array<std::uint32_t, io::kMaxSegmentCount> nonces_{};  ///< Of the next send call.
   RingQueue<PendingDatagram> pending_;
   std::uint32_t first_index_ = 0;  ///< Of `pending_`. It wraps around.
-  // The numbers of leading `pending_` that a receipt has reached or passed, and whose deadline
-  // has passed.
+  // The numbers of leading `pending_` that a receipt has reached or passed, that count_losses has
+  // examined, and whose deadline has passed.
   std::size_t answered_count_ = 0;
+  std::size_t examined_count_ = 0;
   std::size_t expired_count_ = 0;
-  /// The positions, by index and nonce, of the first datagrams that have timed out
-  /// in the application's latest pause. A report still causes a gap notice.
+  /// The positions, by index and nonce, of the first datagrams that have timed out in the
+  /// application's latest pause, and of those that later receipts have passed since. A report still
+  /// causes a gap notice.
   absl::btree_map<std::pair<std::uint32_t, std::uint32_t>, Position> timed_out_;
+  /// From a later datagram's receipt until one counts as lost. It grows only with the application's
+  /// reordering, because a window that reacts late oscillates.
+  Duration loss_timeout_ = 1ms;
+  std::size_t lost_count_ = 0;           ///< Of the latest consecutive examined datagrams.
   bool has_resumed_ = false;             ///< Since the latest of them.
   Duration min_wait_ = Duration::max();  ///< Approximates the round trip to the application.
   TimePoint lag_start_time_ = kNever;    ///< The first of the latest consecutive slow receipts.

@@ -10,7 +10,7 @@ namespace mpdgram::daemon {
 namespace {
 
 /// Holds several keyframes.
-constexpr int kListenBufferSize = 1 << 20;
+constexpr int kReceiveBufferSize = 1 << 20;
 /// Bounds the time that one flooded channel takes from the others.
 constexpr std::size_t kMaxReadCount = 256;
 /// Less cannot have filled a receive buffer, so the drop counter is not worth reading.
@@ -35,10 +35,10 @@ Result<std::unique_ptr<ChannelSocket>> open_channel_socket(ChannelHost& host,
   // Without the error queue, only a connected socket reports ICMP errors, and only those of a
   // closed port.
   io::UdpSocketOptions options{.allows_fragmentation = true, .queues_errors = true};
+  options.receive_buffer_size = kReceiveBufferSize;
   if (config.listen) {
     options.local_address = *config.listen;
     options.reports_destination = true;
-    options.receive_buffer_size = kListenBufferSize;
   } else {
     options.local_address = {source.ip, source.port, config.forward->family};
   }

@@ -11,6 +11,8 @@ namespace {
 
 /// Gaps and refusals leave the application's buffer and time to datagrams, and to other robots.
 constexpr RateLimit kNoticeLimit{.events_per_second = 2000, .burst_size = 32};
+/// Before one reset, for which they must leave space in a socket on another host.
+constexpr std::size_t kMaxConditionalGapCount = 64;
 
 /// Returns true if a send of several datagrams that failed with `error_number` has sent none.
 bool precedes_transmission(int error_number) {
@@ -258,9 +260,33 @@ void UdpEgress::handle_drop(const Delivery& delivery, ChannelDropReason reason) 
 
 void UdpEgress::write_notice(const Notice& notice) {
   if (config_.has_header && monitor_) {
+    if (notice.record.type == RecordType::reset) {
+      write_conditional_gaps();
+    }
     queue_notice(notice);
     write_pending_notices();
   }
+}
+
+void UdpEgress::write_conditional_gaps() {
+  const TimePoint now = host_.get_time();
+  if (follow_announcement(now) || !receipts_) {
+    return;
+  }
+  context_.worker.receipt_port.read_receipts();
+  // An application that handles the header itself knows what it discards.
+  const bool may_be_wrapped = !monitor_->is_local() || monitor_->is_announced(now);
+  std::size_t sent_count = 0;
+  receipts_->offer_conditional_gaps([&](const Notice& notice, const receipts::Token& token) {
+    const SendSize size{1, get_header_size(notice.peer_name)};
+    if (!may_be_wrapped || ++sent_count > kMaxConditionalGapCount ||
+        monitor_->begin_notice(now, size, NoticeUrgency::urgent)) {
+      return !may_be_wrapped;
+    }
+    const bool is_sent = send_notice(notice, token);
+    monitor_->end_send(now, size, false);
+    return is_sent;
+  });
 }
 
 void UdpEgress::queue_notice(const Notice& notice) {
@@ -282,10 +308,12 @@ bool UdpEgress::write_first_notice() {
   // This may add notices, so it comes first.
   const bool is_unusable = follow_announcement(now).has_value();
   const bool is_urgent = notices_.is_urgent();
+  NoticeUrgency urgency = notices_.has_backlog() ? NoticeUrgency::backlog : NoticeUrgency::normal;
+  urgency = is_urgent ? NoticeUrgency::urgent : urgency;
   const Notice notice = notices_.get_first_notice();
   const SendSize size{1, get_header_size(notice.peer_name) + notice.record.payload.size()};
   if (const auto reason = is_unusable ? ChannelDropReason::port_unreachable
-                                      : monitor_->begin_notice(now, size, is_urgent)) {
+                                      : monitor_->begin_notice(now, size, urgency)) {
     // An application that starts later has no use for the history of the connections.
     return is_urgent && reason == ChannelDropReason::port_unreachable;
   }
@@ -298,11 +326,15 @@ bool UdpEgress::write_first_notice() {
   return is_sent;
 }
 
-bool UdpEgress::send_notice(const Notice& notice) {
+bool UdpEgress::send_notice(const Notice& notice, const receipts::Token& token) {
   std::optional<receipts::Header> prefix;
   if (has_receipts_) {
     prefix = context_.worker.receipt_port.make_header(receipts::Header::kIsNotice |
                                                       receipts::Header::kHasVersion1Header);
+    if (notice.record.type == RecordType::conditional_gap) {
+      prefix->flags |= receipts::Header::kIsConditionalGap;
+      prefix->token = token;
+    }
   }
   const Payload datagram = context_.worker.encoder.encode_record(
       notice.record, config_.send_options.channel, notice.peer_name, prefix);

@@ -95,7 +95,10 @@ class UdpEgress : public EgressHook {
   void write_pending_notices();
   /// Returns false if the notice must stay in the queue.
   [[nodiscard]] bool write_first_notice();
-  bool send_notice(const Notice& notice);
+  /// Precedes a reset, which must neither wait for receipts nor overtake the gaps that they report.
+  void write_conditional_gaps();
+  /// `token` is that of a conditional gap.
+  bool send_notice(const Notice& notice, const receipts::Token& token = {});
   [[nodiscard]] std::size_t get_header_size(std::string_view peer_name) const;
   /// Returns a reason only if none of `deliveries` was sent.
   [[nodiscard]] std::optional<ChannelDropReason> try_send(std::span<const Delivery> deliveries);
