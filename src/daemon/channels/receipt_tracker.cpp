@@ -166,8 +166,8 @@ void ReceiptTracker::offer_conditional_gaps(
       return;
     }
   }
-  for (auto entry = timed_out_.rbegin(); entry != timed_out_.rend(); ++entry) {
-    if (!offer_gap(entry->second, entry->first.first, entry->first.second)) {
+  for (auto& [key, position] : timed_out_) {
+    if (!offer_gap(position, key.first, key.second)) {
       return;
     }
   }
