@@ -26,4 +26,4 @@ Changes of the lease that it reads meanwhile keep their order. A refusal carries
 ## Test
 
 `test_end_of_takeover_follows_what_a_udp_application_has_written`, `IngressTest.PendingInputIncludesHeldBurstAndWholeSocket`,
-`IngressTest.RefusalAfterSwitchNamesRobotOfItsDatagram` and `ChosenRobotsTest.LeaseChangesFollowEarlierSendsOfOtherClientAndKeepTheirOrder`.
+`SelectedPeerTest.RefusalAfterSwitchNamesRobotOfItsDatagram` and `ChosenRobotsTest.LeaseChangesFollowEarlierSendsOfOtherClientAndKeepTheirOrder`.

@@ -70,15 +70,38 @@ TEST_F(IngressTest, PendingInputIncludesHeldBurstAndWholeSocket) {
   EXPECT_EQ(sent_texts.size(), 302);
 }
 
-TEST_F(IngressTest, RefusalAfterSwitchNamesRobotOfItsDatagram) {
-  config.has_header = true;
-  config.listen = make_address("127.0.0.1", 5000);
+/// The channel of an operator that was started without a robot.
+class SelectedPeerTest : public ChannelFixture {
+ protected:
+  void SetUp() override {
+    ChannelFixture::SetUp();
+    config.has_header = true;
+    config.listen = make_address("127.0.0.1", 5000);
+    auto host = network.open_host();
+    workers.back().host = host.get();
+    ASSERT_TRUE(add_udp_port(ports, {&config, 1}, nullptr, std::move(host)));
+  }
+
   PortSet& ports = workers.emplace_back(*this, PortSet::Peers::selected).ports;
-  auto host = network.open_host();
-  workers.back().host = host.get();
-  ASSERT_TRUE(add_udp_port(ports, {&config, 1}, nullptr, std::move(host)));
+};
+
+TEST_F(SelectedPeerTest, SentBytesCountForSelectedRobot) {
+  ports.select_peer(PeerId{1}, 0, "r0", true);
+  send_request(*config.listen, "command");
+  EXPECT_EQ(ports.get_sent_byte_count(PeerId{1}), 7);
+}
+
+TEST_F(SelectedPeerTest, SelectionOfUnreachableRobotSaysSo) {
+  ports.select_peer(PeerId{1}, 5, "r0", false);
+  run_for(1s);
+  EXPECT_THAT(read_texts(),
+              ElementsAre(encode_notice({.type = RecordType::connected, .epoch = 5}),
+                          encode_notice({.type = RecordType::unreachable, .epoch = 5})));
+}
+
+TEST_F(SelectedPeerTest, RefusalAfterSwitchNamesRobotOfItsDatagram) {
   const auto select_robot = [&](PeerId peer, std::string_view name) {
-    ports.select_peer(peer, 0, name);
+    ports.select_peer(peer, 0, name, true);
     ports.handle_event({peer, 0, AccessChange{}}, name);
   };
   select_robot(PeerId{1}, "r0");

@@ -101,7 +101,7 @@ void PortSet::handle_event(Event event, std::string_view peer_name) {
   }
 }
 
-void PortSet::select_peer(PeerId peer, Epoch epoch, std::string_view peer_name) {
+void PortSet::select_peer(PeerId peer, Epoch epoch, std::string_view peer_name, bool is_reachable) {
   if (mode_ != Peers::selected || std::exchange(selected_peer_, peer) == peer) {
     return;
   }
@@ -111,6 +111,9 @@ void PortSet::select_peer(PeerId peer, Epoch epoch, std::string_view peer_name) 
     }
     if (!port->names_peers() && epoch != 0) {
       port->handle_event({kOnlyPeer, epoch, Connected{}}, peer_name);
+      if (!is_reachable) {
+        port->handle_event({kOnlyPeer, epoch, Reachability{false}}, peer_name);
+      }
     }
   }
   selected_epoch_ = epoch;
@@ -173,7 +176,8 @@ std::vector<ClientSnapshot> PortSet::list_clients() const {
 SendResult PortSet::send_batch(PeerId peer, Batch batch, const SendOptions& options) {
   SendResult result = sender_.send_batch(peer, batch, options);
   if (result) {
-    PeerTotals& totals = peers_[peer];
+    const bool is_selection = mode_ == Peers::selected && peer == kOnlyPeer;
+    PeerTotals& totals = peers_[is_selection ? selected_peer_ : peer];
     for (const Payload& payload : batch) {
       totals.sent_byte_count += payload.size();
     }

@@ -44,7 +44,7 @@ class PortSet {
   void handle_event(Event event, std::string_view peer_name);
   /// Ends the selected peer's connection for the ports that name no peers, and starts that of
   /// `peer` if `epoch` is not 0. kOnlyPeer selects none.
-  void select_peer(PeerId peer, Epoch epoch, std::string_view peer_name);
+  void select_peer(PeerId peer, Epoch epoch, std::string_view peer_name, bool is_reachable);
   /// A TransmissionObserver.
   SendId record_transmission(SendToken token, const DatagramPosition& position, SendId send_id = 0);
   /// Must follow each run of write_delivery and handle_event calls.

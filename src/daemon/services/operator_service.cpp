@@ -233,6 +233,7 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
     std::string name;
     std::optional<LinkQuality> link_quality;
     AccessState lease = AccessState::none;
+    bool is_reachable = true;  ///< In its latest epoch.
   };
 
   class EventHost final : public PortHost {
@@ -265,6 +266,11 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
 
   void follow_event(const Event& event) {
     RobotState& robot = get_robot(event.peer);
+    if (const auto* reachability = std::get_if<Reachability>(&event.detail)) {
+      robot.is_reachable = reachability->is_reachable;
+    } else if (std::holds_alternative<Connected>(event.detail)) {
+      robot.is_reachable = true;
+    }
     if (const auto* quality = std::get_if<LinkQuality>(&event.detail)) {
       robot.link_quality = *quality;
     } else if (std::holds_alternative<Reset>(event.detail) ||
@@ -286,7 +292,7 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
     }
     if (event.peer == station_.get_driven_robot()) {
       ports_.select_peer(has_lease ? event.peer : kOnlyPeer, has_lease ? event.epoch : Epoch{},
-                         get_robot(event.peer).name);
+                         get_robot(event.peer).name, get_robot(event.peer).is_reachable);
       if (access.lease != AccessState::active) {
         lease_start_time_ = kNever;
       } else if (previous_lease != AccessState::active) {
