@@ -20,13 +20,10 @@ If a stalled channel shares its bit with a working one, the permission states th
 
 ## Test
 
-`MoveReaderTest.StoppedReaderOfLongLifetimesHoldsOnlyItsChannel`, `MoveReaderTest.StoppedReaderLosesNothingOfChannelWithSameBit`
+`MoveReaderTest.StoppedReaderOfLongLifetimesHoldsOnlyItsChannel`, `MoveReaderTest.StoppedReaderDoesNotHoldChannelWithSameBit`
 
 ## Cost
 
 An application that pauses for over 25 ms in a move keeps the order within each channel, but perhaps not across them.
 
-## Still open
-
-With a shared bit, the working channel is refused and pauses: `MoveReaderTest.StoppedReaderCausesNoRefusalOfChannelWithSameBit`. It can still lose datagrams if the viewer has dropped nothing yet.
-A wider mask changes the wire format, and omitting the bit would reorder the stalled channel. Neither was tried.
+A shared bit was [fixed later](r5-K20-stopped-reader-holds-others.md).

@@ -156,7 +156,9 @@ class Receipt {
         result =
             has_stalled_reader ? endpoint::ReadResult::missed : endpoint::ReadResult::partly_read;
       } else if (is_missed && !may_have_passed_on()) {
-        result = endpoint::ReadResult::missed;
+        // The copies besides the one that has missed it are those of a relay.
+        result = use_count() > 1 && !has_stalled_reader ? endpoint::ReadResult::relayed
+                                                        : endpoint::ReadResult::missed;
       }
       std::exchange(release_receiver, nullptr)->release_datagram(id, result);
     }

@@ -187,15 +187,38 @@ TEST_F(ClientSessionTest, DatagramDiscardedAtResetDoesNotHoldItsClaim) {
   EXPECT_FALSE(client.session.is_waiting());
 }
 
-TEST_F(ClientSessionTest, WithdrawnCopyOfConfirmedDatagramIsReleasedAndBecomesGap) {
-  struct Receiver : api::ForwardingReceiver {
-    std::optional<TakenDatagram> take_datagram() override { return std::nullopt; }
-    void settle_datagram(const DeliveryId& /*id*/, Disposition /*disposition*/) override {}
-    void release_datagram(const DeliveryId& id, endpoint::ReadResult /*result*/) override {
-      released_sequences.push_back(id.sequence);
+struct ReleaseRecorder : api::ForwardingReceiver {
+  std::optional<TakenDatagram> take_datagram() override { return std::nullopt; }
+  void settle_datagram(const DeliveryId& /*id*/, Disposition /*disposition*/) override {}
+  void release_datagram(const DeliveryId& id, endpoint::ReadResult /*result*/) override {
+    released_sequences.push_back(id.sequence);
+  }
+  std::vector<SequenceNumber> released_sequences;
+};
+
+TEST_F(ClientSessionTest, OnlyStalledClientLosesItsCopyOfRelayedDatagram) {
+  ReleaseRecorder receiver;
+  AttachedClient& client = attach_client();
+  std::vector<api::Receipt> relay_copies;
+  for (const SequenceNumber sequence : {0, 1, 2}) {
+    const api::Receipt receipt{receiver, {.sequence = sequence}};
+    client.session.write_delivery(
+        {.sequence = sequence, .deadline = now + (sequence == 0 ? 1h : 3h), .receipt = receipt});
+    if (sequence == 1) {
+      relay_copies.push_back(receipt.make_relay_copy());
     }
-    std::vector<SequenceNumber> released_sequences;
-  } receiver;
+  }
+  client.session.flush(now);
+  client.session.withdraw_confirmed_copies({kOnlyPeer});
+  EXPECT_THAT(receiver.released_sequences, testing::IsEmpty());
+  client.session.flush(now + 2h);
+  client.session.withdraw_confirmed_copies({kOnlyPeer});
+  EXPECT_THAT(receiver.released_sequences, testing::ElementsAre(0, 1));
+  clients.clear();
+}
+
+TEST_F(ClientSessionTest, WithdrawnCopyOfConfirmedDatagramIsReleasedAndBecomesGap) {
+  ReleaseRecorder receiver;
   AttachedClient& client = attach_client();
   for (const SequenceNumber sequence : {0, 1}) {
     const api::Receipt receipt{receiver, {.sequence = sequence}};

@@ -93,7 +93,8 @@ class MoveReaderTest : public testing::Test, public api::ForwardingReceiver {
     if (!old_gateway->get_core().take_waiting_robots().empty() && withdraws_copies) {
       withdrawn_count += std::erase_if(receipts, [](const auto& entry) {
         const auto& [reader, receipt] = entry.second;
-        return !receipt.is_pending() && reader.kind != ReaderKind::stopped_socket;
+        return (!receipt.is_pending() && reader.kind != ReaderKind::stopped_socket) ||
+               (reader.kind == ReaderKind::stopped_client && !receipt.is_only_copy());
       });
     }
     while (!receipts.empty() && receipts.begin()->first <= fleet.get_time()) {
@@ -216,15 +217,16 @@ TEST_F(MoveReaderTest, StoppedReaderOfLongLifetimesHoldsOnlyItsChannel) {
   EXPECT_GT(get_hold_time(21), 1900ms);
 }
 
-TEST_F(MoveReaderTest, StoppedReaderLosesNothingOfChannelWithSameBit) {
+TEST_F(MoveReaderTest, StoppedReaderDoesNotHoldChannelWithSameBit) {
   run_drain({{.channel = 4}, {.channel = 20}}, {{4}, {20, ReaderKind::stopped_client}});
-  EXPECT_EQ(results[4].lost_count, 0);
+  expect_prompt_move(4);
 }
 
-TEST_F(MoveReaderTest, StoppedReaderCausesNoRefusalOfChannelWithSameBit) {
-  run_drain({{.channel = 4}, {.channel = 20}}, {{4}, {20, ReaderKind::stopped_client}});
-  expect_known_issue("A stopped reader makes a planned move refuse others' datagrams",
-                     results[4].refused_count == 0, std::to_string(results[4].refused_count));
+TEST_F(MoveReaderTest, StoppedReaderThatHasMissedNothingDoesNotHoldChannelWithSameBit) {
+  run_drain({{.channel = 4}, {.channel = 20, .lifetime = 2s}},
+            {{4}, {20, ReaderKind::stopped_client}});
+  expect_prompt_move(4, 75ms);
+  EXPECT_GT(get_hold_time(20), 1900ms);
 }
 
 TEST_F(MoveReaderTest, RelayDoesNotHoldChannelOfRemoteReader) {
@@ -242,17 +244,10 @@ TEST_F(MoveReaderTest, RelayedChannelDoesNotHoldChannelWithSameBit) {
   expect_prompt_move(20);
 }
 
-TEST_F(MoveReaderTest, StoppedReaderLosesNothingOfRelayedChannel) {
+TEST_F(MoveReaderTest, StoppedReaderDoesNotHoldRelayedChannel) {
   start_relay({7});
   run_drain({{.channel = 7}}, {{7, ReaderKind::stopped_client}, {7, ReaderKind::relay, 300ms}});
-  EXPECT_EQ(results[7].lost_count, 0);
-}
-
-TEST_F(MoveReaderTest, StoppedReaderCausesNoRefusalOfRelayedChannel) {
-  start_relay({7});
-  run_drain({{.channel = 7}}, {{7, ReaderKind::stopped_client}, {7, ReaderKind::relay, 300ms}});
-  expect_known_issue("A stopped reader makes a planned move refuse others' datagrams",
-                     results[7].refused_count == 0, std::to_string(results[7].refused_count));
+  expect_prompt_move(7);
 }
 
 TEST_F(MoveReaderTest, WritableFollowsWithinOneSecondOfLongHold) {

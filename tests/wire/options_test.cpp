@@ -120,6 +120,8 @@ TEST(OptionsTest, ControlSuboptionsHaveTheDocumentedLayout) {
        "7d0d 06 0401 1106 04d00f 089601"},
       {PhaseNotice{Phase::leaving, 258, 5}, "7d0a 06 0402 088202 0c05"},
       {PhaseNotice{Phase::flushed, 258, 0, {}, 512}, "7d0b 06 0403 088202 148004"},
+      {PhaseNotice{.unsettled_channels = ChannelSet{}.set(255)},
+       "7d25 06 1920" + std::string(62, '0') + "80"},
       {UnsupportedMessage{200}, "7d06 09 04c801"},
       {GatewayListId{258, {std::byte{9}}}, "7d18 07 048202 0910 09000000000000000000000000000000"},
       {CloseReason{ResetReason::drained}, "7d05 05 0406"}};

@@ -9,14 +9,19 @@ constexpr Duration kCopyInterval = std::chrono::milliseconds{2};
 }  // namespace
 
 void PhaseAnnouncer::announce_phase(TimePoint now, wire::Phase phase,
-                                    const wire::DownlinkHold& hold, std::uint16_t unsettled_mask) {
+                                    const wire::DownlinkHold& hold,
+                                    const ChannelSet& unsettled_channels) {
   if (phase < notice_.phase || (phase == notice_.phase && hold == notice_.hold &&
-                                unsettled_mask == notice_.unsettled_mask)) {
+                                unsettled_channels == notice_.unsettled_channels)) {
     return;
   }
   const connection::Transfer& transfer = connection_.get_transfer();
-  notice_ = {phase, transfer.get_next_send_sequence(), transfer.get_slots_in_flight(), hold,
-             unsettled_mask};
+  notice_ = {phase,
+             transfer.get_next_send_sequence(),
+             transfer.get_slots_in_flight(),
+             hold,
+             wire::MoveTiming::to_mask(unsettled_channels),
+             unsettled_channels};
   const bool is_part_of_move = phase != wire::Phase::active || hold != wire::DownlinkHold{};
   remaining_copy_count_ = is_part_of_move ? kCopyCount : 1;
   send_time_ = now;

@@ -13,7 +13,7 @@ class PhaseAnnouncer {
 
   /// Does nothing if the peer was already told of these values, or of a later phase.
   void announce_phase(TimePoint now, wire::Phase phase, const wire::DownlinkHold& hold = {},
-                      std::uint16_t unsettled_mask = 0);
+                      const ChannelSet& unsettled_channels = {});
   void handle_timeout(TimePoint now);
 
   [[nodiscard]] wire::Phase get_phase() const { return notice_.phase; }

@@ -8,6 +8,7 @@ namespace mpdgram::endpoint {
 enum class ReadResult : std::uint8_t {
   read,         ///< The last of them has read it, or may have.
   partly_read,  ///< The last of them has missed it, but another reader has confirmed it.
+  relayed,      ///< The last of them has missed it, but a relay awaits its outcome.
   missed,       ///< None has read it, or one has missed it whose copies cannot be withdrawn.
 };
 

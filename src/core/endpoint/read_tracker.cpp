@@ -1,6 +1,7 @@
 #include "core/endpoint/read_tracker.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace mpdgram::endpoint {
 namespace {
@@ -58,39 +59,36 @@ void ReadTracker::end_sample(TimePoint now, Channel& channel, SequenceNumber seq
 bool ReadTracker::is_pending(ChannelId id, const Channel& channel) const {
   // A reader that misses its datagrams is not waited for if another reader confirms them.
   return is_held(id, channel) &&
-         (channel.latest_result == ReadResult::read || channel.unsettled_count > 0);
+         (channel.latest_result == ReadResult::read ||
+          (channel.latest_result == ReadResult::partly_read && channel.unsettled_count > 0));
 }
 
-std::uint16_t ReadTracker::get_pending_mask() const {
-  unsigned mask = 0;
-  for (const auto& [id, channel] : channels_) {
-    mask |= is_held(id, channel) ? wire::MoveTiming::get_channel_bit(id) : 0;
-  }
-  return static_cast<std::uint16_t>(mask);
+ChannelSet ReadTracker::get_pending_channels() const {
+  return select_channels(std::bind_front(&ReadTracker::is_held, this));
 }
 
-bool ReadTracker::has_confirmed_copies() const {
+bool ReadTracker::has_withdrawable_copies() const {
   return std::ranges::any_of(channels_, [](const auto& entry) {
-    return entry.second.unreleased_count > entry.second.unsettled_count;
+    const Channel& channel = entry.second;
+    return channel.unreleased_count >
+           (channel.latest_result == ReadResult::relayed ? 0 : channel.unsettled_count);
   });
 }
 
 bool ReadTracker::awaits_applications() const {
-  return std::ranges::any_of(channels_, [this](const auto& entry) {
-    return is_pending(entry.first, entry.second) &&
-           entry.second.latest_result != ReadResult::missed;
+  return select_channels(std::bind_front(&ReadTracker::is_pending, this)).any();
+}
+
+ChannelSet ReadTracker::get_stalled_channels() const {
+  return select_channels([this](ChannelId id, const Channel& channel) {
+    return is_held(id, channel) && channel.latest_result == ReadResult::missed;
   });
 }
 
-bool ReadTracker::has_shared_stall() const {
-  unsigned stalled_mask = 0;
-  unsigned delivered_mask = 0;
-  for (const auto& [id, channel] : channels_) {
-    const unsigned bit = wire::MoveTiming::get_channel_bit(id);
-    stalled_mask |= is_held(id, channel) && channel.latest_result == ReadResult::missed ? bit : 0;
-    delivered_mask |= channel.is_latest_delivered && id != kReservedChannel ? bit : 0;
-  }
-  return (stalled_mask & delivered_mask) != 0;
+ChannelSet ReadTracker::get_delivered_channels() const {
+  return select_channels([](ChannelId id, const Channel& channel) {
+    return channel.is_latest_delivered && id != kReservedChannel;
+  });
 }
 
 }  // namespace mpdgram::endpoint

@@ -9,12 +9,12 @@
 #include "base/disposition.h"
 #include "core/endpoint/read_result.h"
 #include "core/path/estimation/filters.h"
-#include "core/wire/path_summary.h"
+#include "mpdgram/datagram.h"
 
 namespace mpdgram::endpoint {
 
 /// Tracks which taken datagrams of a connection a local application may still read. A planned move
-/// waits for those. Masks consist of MoveTiming::get_channel_bit.
+/// waits for those.
 class ReadTracker {
  public:
   /// Sets the channels that no local application reads, but an operator may.
@@ -24,17 +24,19 @@ class ReadTracker {
   void record_release(TimePoint now, const DeliveryId& id, ReadResult result);
   void record_settlement(TimePoint now, const DeliveryId& id, Disposition disposition);
 
-  /// Returns the value for PhaseNotice::unsettled_mask.
-  [[nodiscard]] std::uint16_t get_pending_mask() const;
-  /// Returns true if an application may still read a datagram that another reader has confirmed.
-  [[nodiscard]] bool has_confirmed_copies() const;
+  /// Returns the value for PhaseNotice::unsettled_channels.
+  [[nodiscard]] ChannelSet get_pending_channels() const;
+  /// Returns true if an application may still read a datagram that another reader has confirmed, or
+  /// a stalled one a datagram that a relay has.
+  [[nodiscard]] bool has_withdrawable_copies() const;
   /// Returns true if a channel is pending whose latest released datagram an application has read.
   [[nodiscard]] bool awaits_applications() const;
   /// Returns the longest recent time from a datagram's take to its last read.
   [[nodiscard]] Duration get_max_read_time() const { return max_read_time_.get_value(); }
-  /// Returns true if the hold of a stalled channel would also delay a working reader: an operator,
-  /// or an application of another channel with the same bit.
-  [[nodiscard]] bool has_shared_stall() const;
+  /// Returns the channels that a move must hold until the deadlines of their datagrams.
+  [[nodiscard]] ChannelSet get_stalled_channels() const;
+  /// Returns the channels that have a working reader, which may be an operator.
+  [[nodiscard]] ChannelSet get_delivered_channels() const;
 
  private:
   struct Channel {
@@ -50,6 +52,15 @@ class ReadTracker {
     return !relay_only_channels_[id] && channel.unreleased_count > 0;
   }
   [[nodiscard]] bool is_pending(ChannelId id, const Channel& channel) const;
+  /// Returns the channels for whose identifier and state `predicate` returns true.
+  template <typename Predicate>
+  [[nodiscard]] ChannelSet select_channels(Predicate predicate) const {
+    ChannelSet selected;
+    for (const auto& [id, channel] : channels_) {
+      selected[id] = predicate(id, channel);
+    }
+    return selected;
+  }
   void end_sample(TimePoint now, Channel& channel, SequenceNumber sequence, bool is_valid);
 
   /// Returns the state of the channel `id`, which is added if it is new.

@@ -425,8 +425,8 @@ void Session::report_flush(TimePoint now) {
   }
   has_reported_flush_ = true;
   flush_report_deadline_ = kNever;
-  phase_.announce_phase(now, wire::Phase::flushed, {}, reads_.get_pending_mask());
-  if (reads_.has_confirmed_copies()) {
+  phase_.announce_phase(now, wire::Phase::flushed, {}, reads_.get_pending_channels());
+  if (reads_.has_withdrawable_copies()) {
     context_.waiting_peers.insert(peer_);
   }
 }
@@ -463,8 +463,14 @@ void Session::answer_move_intent(TimePoint now) {
     wire::MoveTiming timing = departure_gate_.commit_timing(now);
     // A stalled channel is held until its deadlines, so the robot must not admit batches by the
     // read time if a working reader would miss them.
-    timing.settlement_time =
-        reads_.has_shared_stall() ? kStalledReadTime : reads_.get_max_read_time();
+    const ChannelSet stalled = reads_.get_stalled_channels();
+    const ChannelSet working = reads_.get_delivered_channels();
+    timing.settlement_time = reads_.get_max_read_time();
+    if ((wire::MoveTiming::to_mask(stalled) & wire::MoveTiming::to_mask(working)) != 0) {
+      const Duration read_time = std::exchange(timing.settlement_time, kStalledReadTime);
+      timing.exact_settlement_time =
+          (stalled & working).any() ? kStalledReadTime : std::max<Duration>(read_time, 1ms);
+    }
     timing.relay_only_mask = get_relay_only_mask();
     connection_.permit_departure(now, timing);
   }
@@ -500,18 +506,14 @@ ChannelSet Session::get_relay_only_channels() const {
 }
 
 std::uint16_t Session::get_relay_only_mask() const {
-  unsigned application_mask = 0;
-  for (const ChannelId channel : list_channels(application_channels_)) {
-    application_mask |= wire::MoveTiming::get_channel_bit(channel);
-  }
   return downlink_source_ == DownlinkSource::applications
              ? 0
-             : static_cast<std::uint16_t>(~application_mask);
+             : static_cast<std::uint16_t>(~wire::MoveTiming::to_mask(application_channels_));
 }
 
 void Session::update_downlink_hold(TimePoint now) {
-  const auto& [phase, sent_count, slot_mask, hold, unsettled_mask] = connection_.get_peer_phase();
-  if (phase != wire::Phase::standby && now < downlink_hold_end_) {
+  const wire::DownlinkHold& hold = connection_.get_peer_phase().hold;
+  if (connection_.get_peer_phase().phase != wire::Phase::standby && now < downlink_hold_end_) {
     downlink_hold_end_ = hold == wire::DownlinkHold{}
                              ? now
                              : connection_.get_transfer().to_local_deadline(now, hold.end_time);

@@ -37,10 +37,13 @@ void Handover::start(TimePoint now, ConnectionId old_id, ConnectionId new_id) {
   const endpoint::Session& old_session = *sessions_.find_session(old_id);
   const connection::Connection& old_connection = old_session.get_connection();
   const auto permission = old_connection.get_departure_permission().value_or(wire::MoveTiming{});
+  const Duration settlement_time = permission.exact_settlement_time > Duration{}
+                                       ? permission.exact_settlement_time
+                                       : permission.settlement_time;
   uplink_hold_.add_predecessor(now, old_session,
                                now + old_connection.get_transfer().estimate_flush_time(now, 0) +
                                    compute_jitter_margin(now, old_connection) + kNoticeMargin +
-                                   permission.settlement_time);
+                                   settlement_time);
   old_rate_ = old_connection.get_transfer().get_send_rate(now);
   downlink_end_time_ = now + kDownlinkOverlap + kMaxLifetime;
   sessions_.modify_session(now, new_id, [&](endpoint::Session& session) {

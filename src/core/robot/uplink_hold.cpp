@@ -16,8 +16,8 @@ void UplinkHold::add_predecessor(TimePoint now, const endpoint::Session& session
        .end_time = session.get_latest_send_deadline(),
        .flush_time = now + std::min(flush_time, connection.get_rtt_range().max),
        .report_time = report_time,
-       .exempt_mask =
-           connection.get_departure_permission().value_or(wire::MoveTiming{}).relay_only_mask,
+       .exempt_channels = wire::MoveTiming::to_channels(
+           connection.get_departure_permission().value_or(wire::MoveTiming{}).relay_only_mask),
        .deadlines = deadlines_});
 }
 
@@ -27,11 +27,13 @@ void UplinkHold::update_state(TimePoint now) {
     bool has_ended = now >= predecessor->end_time;
     if (const endpoint::Session* session = sessions_.find_session(predecessor->id);
         session != nullptr && session->is_flushed()) {
-      const std::uint16_t unsettled_mask =
-          session->get_connection().get_peer_phase().unsettled_mask;
-      has_ended |= unsettled_mask == 0;
-      has_released_channel |= (predecessor->exempt_mask | unsettled_mask) != UINT16_MAX;
-      predecessor->exempt_mask |= static_cast<std::uint16_t>(~unsettled_mask);
+      const wire::PhaseNotice& notice = session->get_connection().get_peer_phase();
+      const ChannelSet unsettled = notice.unsettled_channels.any()
+                                       ? notice.unsettled_channels
+                                       : wire::MoveTiming::to_channels(notice.unsettled_mask);
+      has_ended |= unsettled.none();
+      has_released_channel |= !(predecessor->exempt_channels | unsettled).all();
+      predecessor->exempt_channels |= ~unsettled;
     }
     has_released_channel |= has_ended;
     predecessor = has_ended ? predecessors_.erase(predecessor) : std::next(predecessor);
@@ -68,9 +70,8 @@ TimePoint UplinkHold::get_next_timeout() const {
 }
 
 TimePoint UplinkHold::Predecessor::get_release_time(ChannelId channel) const {
-  return (exempt_mask & wire::MoveTiming::get_channel_bit(channel)) != 0
-             ? kDistantPast
-             : std::min(std::max(deadlines[channel], flush_time), end_time);
+  return exempt_channels[channel] ? kDistantPast
+                                  : std::min(std::max(deadlines[channel], flush_time), end_time);
 }
 
 }  // namespace mpdgram::robot

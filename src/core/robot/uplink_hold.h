@@ -43,7 +43,7 @@ class UplinkHold {
     TimePoint end_time;     ///< When all of its datagrams have expired.
     TimePoint flush_time;   ///< Until then a channel also waits for the other channels.
     TimePoint report_time;  ///< When the gateway's report is expected.
-    std::uint16_t exempt_mask = 0;
+    ChannelSet exempt_channels;
     ChannelDeadlines deadlines{};
   };
 

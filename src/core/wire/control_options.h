@@ -157,11 +157,13 @@ struct PhaseNotice {
   /// With Phase::flushed, its exceptions by MoveTiming::get_channel_bit: a stalled application may
   /// still read datagrams of these channels.
   std::uint16_t unsettled_mask = 0;
+  ChannelSet unsettled_channels;  ///< The same exactly. If it is empty, the mask applies.
 
   [[nodiscard]] bool is_valid() const { return sent_count <= kSequenceMask; }
-  using Fields = FieldList<Field<1, &PhaseNotice::phase>, Field<2, &PhaseNotice::sent_count>,
-                           Field<3, &PhaseNotice::slot_mask>, Field<4, &PhaseNotice::hold>,
-                           Field<5, &PhaseNotice::unsettled_mask>>;
+  using Fields =
+      FieldList<Field<1, &PhaseNotice::phase>, Field<2, &PhaseNotice::sent_count>,
+                Field<3, &PhaseNotice::slot_mask>, Field<4, &PhaseNotice::hold>,
+                Field<5, &PhaseNotice::unsettled_mask>, Field<6, &PhaseNotice::unsettled_channels>>;
   friend bool operator==(const PhaseNotice&, const PhaseNotice&) = default;
 };
 

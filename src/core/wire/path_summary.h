@@ -8,6 +8,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "base/channel_set.h"
 #include "base/path_slot.h"
 #include "core/wire/fields.h"
 #include "mpdgram/clock.h"
@@ -73,6 +74,22 @@ struct MoveTiming {
     return 1U << (channel % kChannelBitCount);
   }
 
+  [[nodiscard]] static std::uint16_t to_mask(const ChannelSet& channels) {
+    unsigned mask = 0;
+    for (const ChannelId channel : list_channels(channels)) {
+      mask |= get_channel_bit(channel);
+    }
+    return static_cast<std::uint16_t>(mask);
+  }
+  /// Returns all channels whose bit is in `mask`.
+  [[nodiscard]] static ChannelSet to_channels(std::uint16_t mask) {
+    ChannelSet channels;
+    for (unsigned shift = 0; shift < channels.size(); shift += kChannelBitCount) {
+      channels |= ChannelSet{mask} << shift;
+    }
+    return channels;
+  }
+
   /// The longest recent time that an application needed to settle a datagram.
   Duration settlement_time{};
   /// The bound on the round trip from a request to end the downlink to its last datagram.
@@ -81,11 +98,15 @@ struct MoveTiming {
   Duration min_downlink_lifetime{};
   /// The bits of the uplink channels that only an operator reads, who restores their order itself.
   std::uint16_t relay_only_mask = 0;
+  /// Unless it is 0, it replaces `settlement_time` at a robot that reads the exact set of unsettled
+  /// channels, where a stalled reader holds no other channel with the same bit.
+  Duration exact_settlement_time{};
 
   using Fields = FieldList<Field<1, &MoveTiming::settlement_time, InMilliseconds>,
                            Field<2, &MoveTiming::downlink_flush_time, InMilliseconds>,
                            Field<3, &MoveTiming::min_downlink_lifetime, InMilliseconds>,
-                           Field<4, &MoveTiming::relay_only_mask>>;
+                           Field<4, &MoveTiming::relay_only_mask>,
+                           Field<5, &MoveTiming::exact_settlement_time, InMilliseconds>>;
   friend bool operator==(const MoveTiming&, const MoveTiming&) = default;
 };
 

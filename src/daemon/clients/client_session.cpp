@@ -139,7 +139,8 @@ void ClientSession::write_reply(const ipc::DaemonMessage& message) {
 void ClientSession::withdraw_confirmed_copies(const std::set<PeerId>& peers) {
   for (std::size_t index = 0; index < open_claims_.size(); ++index) {
     if (OpenClaim& claim = open_claims_[index];
-        !claim.receipt.is_pending() && peers.contains(claim.peer)) {
+        (!claim.receipt.is_pending() || (has_missed_latest_ && !claim.receipt.is_only_copy())) &&
+        peers.contains(claim.peer)) {
       claims_.release_claim(first_open_claim_ + index);
       claim.receipt = {};
     }
@@ -195,6 +196,7 @@ bool ClientSession::settle_claims(TimePoint now) {
       }
       is_taken = !claims_.revoke_claim(first_open_claim_);
     }
+    has_missed_latest_ = !is_taken;
     ++first_open_claim_;
     const OpenClaim claim = open_claims_.pop_front();
     ChannelCounters& counters = context_.ports.get_counters(claim.peer);

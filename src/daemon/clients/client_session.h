@@ -125,6 +125,7 @@ class ClientSession final : public DeferredWrite {
   absl::flat_hash_set<PeerId> blocked_peers_;
   RingQueue<OpenClaim> open_claims_;
   ipc::ClaimNumber first_open_claim_ = 1;
+  bool has_missed_latest_ = false;  ///< The latest settled claim was not taken.
   SendId latest_send_id_ = 0;
   TimePoint write_due_time_ = kDistantPast;
   std::optional<ConnectionPositions> suspension_;  ///< With the positions at its start.

@@ -47,7 +47,8 @@ class ApplicationPort {
   /// See TransmissionObserver. kNoSequence withdraws the position of a datagram that was refused.
   virtual void record_transmission(SendToken /*token*/, const DatagramPosition& /*position*/) {}
   /// Makes gaps of the unread datagrams of `peers` that another reader has confirmed, because a
-  /// planned move waits for them.
+  /// planned move waits for them. For a stalled application, it suffices that another reader has
+  /// them.
   virtual void withdraw_confirmed_copies(const std::set<PeerId>& /*peers*/) {}
   /// Ends a run of write_delivery and handle_event calls.
   virtual void flush() = 0;
