@@ -54,6 +54,8 @@ class Host {
   [[nodiscard]] virtual SendId get_logged_send_id(SendToken /*token*/, SendId send_id) const {
     return send_id;
   }
+  /// Returns false if an operator's takeover must end when its lease expires.
+  [[nodiscard]] virtual bool resumes_expired_lease() const { return true; }
   /// The host confirms the receipt once an application has the datagram.
   virtual void write_delivery(const Delivery& delivery, std::string_view sender_name) = 0;
   virtual void write_event(const Event& event, std::string_view peer_name) = 0;

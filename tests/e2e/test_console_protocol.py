@@ -25,7 +25,7 @@ class Site:
     """The robot r1 with a local client, its gateway, and a console."""
 
     def __init__(self, fleet: Fleet, clients: ClientGroup, *console_arguments: object,
-                 gateway_arguments: Sequence[str] = ()) -> None:
+                 gateway_arguments: Sequence[str] = (), lease_ms: int = 60000) -> None:
         self.clients = clients
         self.payload_numbers = itertools.count()
         self.issuer = Issuer()
@@ -33,8 +33,8 @@ class Site:
         self.issuers_path.write_text(f"platform {self.issuer.public_key}\n")
         key = fleet.authorize_robot("r1")
         self.gateway = fleet.start_gateway(f"--issuers={self.issuers_path}", *gateway_arguments)
-        # Only a release can end this lease during a test.
-        self.robot = fleet.start_robot(key, [self.gateway], "--lease-ms=60000")
+        # Only a release can end the default lease during a test.
+        self.robot = fleet.start_robot(key, [self.gateway], f"--lease-ms={lease_ms}")
         self.application = clients.attach_client(self.robot, [CHANNEL])
         self.console = Console(fleet, [self.gateway], self.issuer, self.issuers_path,
                                *console_arguments)
@@ -135,6 +135,22 @@ def test_silent_page_closed_page_and_stopped_console_release_the_lease(site: Sit
     assert site.console.stop() == 0
     site.robot.wait_for_log("carol released")
     assert page.wait_for_record("close")["code"] == "stopping"
+
+
+def test_expired_lease_ends_the_takeover(fleet: Fleet, clients: ClientGroup) -> None:
+    site = Site(fleet, clients, lease_ms=3000)
+    page = site.console.open_page("alice")
+
+    def acquire_lease() -> bool:
+        if page.get_state().get("lease", "none") == "none":  # A stalled host can end it.
+            page.request_access("acquire")
+        return bool(page.get_state().get("lease") == "active")
+
+    wait_until(acquire_lease, "the page holds the lease")
+    with site.gateway.pause():
+        wait_until(lambda: page.get_state()["lease"] != "active", "the lease expires")
+        state = page.get_state()
+    assert state["lease"] == "none" and "the lease has expired" in state["error"]
 
 
 def test_renewal_keeps_the_lease_and_removing_the_issuer_ends_it(site: Site) -> None:

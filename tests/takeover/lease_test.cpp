@@ -337,6 +337,15 @@ TEST_F(LeaseClientTest, ReacquiresLeaseAfterOutageOfAnyLength) {
   EXPECT_TRUE(client.is_holder());
 }
 
+TEST_F(LeaseClientTest, ExpiryEndsTheTakeoverOfAHostThatDoesNotResume) {
+  host.resumes_lease = false;
+  client.handle_status(kStart, kStart, kHeldByAlice);
+  // As after a pause of the process, no tick precedes this status.
+  client.handle_status(kStart + 10s, kStart + 10s, kHeldByAlice);
+  EXPECT_TRUE(client.is_finished());
+  EXPECT_THAT(failure, testing::HasSubstr("the lease has expired"));
+}
+
 TEST_F(LeaseClientTest, HoldsNoLeaseThatHasExpiredInTransit) {
   client.handle_status(kStart + kHeldByAlice.remaining_time, kStart, kHeldByAlice);
   EXPECT_FALSE(client.is_holder());

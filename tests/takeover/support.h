@@ -35,6 +35,7 @@ inline EncodedMessage prepend_stream_header(const StreamHeader& header, Payload 
 
 class FakeHost final : public Host {
  public:
+  [[nodiscard]] bool resumes_expired_lease() const override { return resumes_lease; }
   [[nodiscard]] ChannelSet get_read_channels(PeerId /*peer*/) const override {
     return read_channels;
   }
@@ -56,6 +57,7 @@ class FakeHost final : public Host {
 
   ChannelSet read_channels;
   std::uint64_t reader_version = 0;
+  bool resumes_lease = true;
   std::vector<std::string> deliveries;
   std::vector<std::pair<Epoch, SequenceNumber>> positions;  ///< Of `deliveries`.
   std::vector<Event> events;

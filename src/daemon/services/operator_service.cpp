@@ -241,6 +241,7 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
     explicit EventHost(OperatorService& service)
         : PortHost(service.ports_, service.ports_.get_counters(kOnlyPeer)), service_(service) {}
 
+    [[nodiscard]] bool resumes_expired_lease() const override { return !service_.is_embedded(); }
     void write_event(const Event& event, std::string_view peer_name) override {
       service_.follow_event(event);
       PortHost::write_event(event, peer_name);
@@ -250,6 +251,7 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
     OperatorService& service_;
   };
 
+  [[nodiscard]] bool is_embedded() const { return epoch_store_ == nullptr; }
   [[nodiscard]] RobotState& get_robot(PeerId peer) {
     return robots_.at(static_cast<std::size_t>(peer));
   }
@@ -319,7 +321,7 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
   std::map<std::string, PeerId> peers_;
   PortSet ports_;
   EventHost host_{*this};
-  std::unique_ptr<StreamEpochStore> epoch_store_;  ///< May be null.
+  std::unique_ptr<StreamEpochStore> epoch_store_;  ///< Null if it is embedded.
   takeover::OperatorStation station_;
   TimePoint lease_start_time_ = kNever;  ///< When the driven robot's lease became active, if it is.
   Result<void> result_;

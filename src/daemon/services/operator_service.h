@@ -19,6 +19,7 @@ class EmbeddedOperator : public Service, public DaemonControl {
 };
 
 /// Returns an operator without ports, whose applications end with it, so that it stores no epoch.
+/// A lease's expiry ends its takeover.
 /// `poller` must be its own, and outlive it.
 [[nodiscard]] Result<std::unique_ptr<EmbeddedOperator>> open_embedded_operator(
     const OperatorServiceConfig& config, const api::StationEmbedding& embedding,

@@ -49,8 +49,15 @@ void LeaseClient::handle_status(TimePoint now, TimePoint send_time, const LeaseS
     failure_ = fmt::format("the lease of {} {}", view_.get_robot_name(),
                            describe_loss(status, is_same_term));
   } else if (phase_ == Phase::holding) {
-    phase_ = Phase::expired;
-    timeout_ = kNever;
+    expire_lease();
+  }
+}
+
+void LeaseClient::expire_lease() {
+  phase_ = Phase::expired;
+  timeout_ = kNever;
+  if (!host_.resumes_expired_lease()) {
+    fail_takeover("the lease has expired during an outage");
   }
 }
 
@@ -63,11 +70,12 @@ void LeaseClient::handle_tick(TimePoint now, std::string_view blocking_reason) {
   if (now >= timeout_ && is_waiting()) {
     fail_takeover(blocking_reason);
   } else if (now >= timeout_ && is_holder()) {
-    phase_ = Phase::expired;
-    timeout_ = kNever;
-    host_.log_message(LogLevel::warning,
-                      "{} is silent and the lease has expired; requesting it again",
-                      view_.get_robot_name());
+    expire_lease();
+    if (!is_finished()) {
+      host_.log_message(LogLevel::warning,
+                        "{} is silent and the lease has expired; requesting it again",
+                        view_.get_robot_name());
+    }
   } else if (now >= timeout_) {
     phase_ = Phase::finished;
   }

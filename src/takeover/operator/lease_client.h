@@ -70,6 +70,7 @@ class LeaseClient {
   /// In `expired`, the lease was held, and can be renewed unless another takeover has acquired it.
   enum class Phase : std::uint8_t { querying, acquiring, holding, expired, releasing, finished };
 
+  void expire_lease();
   [[nodiscard]] bool confirms_closure(const LeaseStatus& status) const;
 
   Host& host_;
