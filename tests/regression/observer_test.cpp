@@ -56,6 +56,27 @@ event = [{at_s = 1, until_s = 14, gateway = 0, action = "drain"}, {at_s = 14.01,
   }
 }
 
+TEST(ObserverTest, LosesNothingInPlannedMovesOnLinkThatReorders) {
+  for (const std::string_view drivers : {"[[operator]]\nname = 'driver'\ndelay_ms = 15", ""}) {
+    const Report report = simulate_parts({R"(duration_s = 5
+warmup_s = 3
+robots = 20
+gateways = 2
+path = [{name = "lte", delay_ms = 10}]
+traffic = [{peer = "operator", rate_pps = 120, burst = 6, size_bytes = 200}]
+event = [{at_s = 3.5, gateway = 0, action = "drain"}])",
+                                          drivers, R"([[operator]]
+name = "observer"
+observer = true
+robots_per_process = 1
+delay_ms = 10
+reorder_percent = 30
+reorder_ms = 4)"});
+    EXPECT_GE(report.get_number("/takeovers/planned_moves"), 5);
+    EXPECT_EQ(report.get_number("/takeovers/observed/on_time_ratio"), 1);
+  }
+}
+
 TEST(ObserverTest, FollowsFailoverOfUndrivenRobots) {
   const Report report = simulate_parts({kFleet, R"(
 event = [{at_s = 2, gateway = 0, action = "kill"}, {at_s = 4, gateway = 1, action = "kill"}])",

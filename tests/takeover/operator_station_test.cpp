@@ -170,6 +170,8 @@ class OperatorStationTest : public testing::Test {
 TEST_F(OperatorStationTest, OnlyGatewayAndStandbyOfRobotGetItsSteadyRequests) {
   drive_robot(kFirst);
   run_tick();
+  receive_answer(kFirst, 0, RequestProgress::elsewhere);
+  receive_answer(kFirst, 2, RequestProgress::elsewhere);
   receive_answer(kFirst, 3, RequestProgress::idle_standby);
   take_requests(kFirst);
   for (int count = 0; count < 200; ++count) {
@@ -227,11 +229,40 @@ TEST_F(RecoveryLogTest, LostLeaseIsNoRecovery) {
 TEST_F(OperatorStationTest, ParkedRequestIsRepeatedBeforeItExpires) {
   observe_robot(kFirst);
   take_requests(kFirst);
+  int request_count = 0;
   for (int count = 0; count < 650; ++count) {
     receive_status(kFirst);
     run_tick();
+    if (std::ranges::count(take_requests(kFirst), 0, &Requests::value_type::first) > 0) {
+      ++request_count;
+      receive_answer(kFirst, 0, RequestProgress::elsewhere);
+    }
   }
-  EXPECT_EQ(std::ranges::count(take_requests(kFirst), 0, &Requests::value_type::first), 2);
+  EXPECT_EQ(request_count, 2);
+}
+
+TEST_F(OperatorStationTest, RefreshesOfParkedRequestsArePacedAndRepeatedUntilAnswered) {
+  constexpr std::uint32_t kRobotCount = 200;
+  for (std::uint32_t robot = 0; robot < kRobotCount; ++robot) {
+    ASSERT_TRUE(station.set_observing(PeerId{robot}, get_name(PeerId{robot}), true));
+    receive_answer(PeerId{robot}, 0, RequestProgress::elsewhere);
+  }
+  now += 30s;
+  std::map<std::string, int> request_counts;
+  for (int count = 0; count < 100; ++count) {
+    endpoint.messages.clear();
+    run_tick();
+    std::erase_if(endpoint.messages, [](const auto& message) { return message.link != 0; });
+    ASSERT_LE(endpoint.messages.size(), 10);
+    for (const auto& message : std::exchange(endpoint.messages, {})) {
+      const std::string name{decode_message_as<LeaseRequest>(message.bytes).value().name};
+      if (++request_counts[name] > 1) {  // Each first refresh is lost.
+        receive_message(0, GatewayAnswer{RequestProgress::elsewhere, false, name});
+      }
+    }
+  }
+  EXPECT_THAT(request_counts,
+              testing::AllOf(testing::SizeIs(kRobotCount), testing::Each(Pair(testing::_, 2))));
 }
 
 TEST_F(OperatorStationTest, SilentGatewayCostsItsRoundTripAndAMargin) {

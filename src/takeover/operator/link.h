@@ -5,6 +5,7 @@
 
 #include "api/internal_endpoint.h"
 #include "base/duration_math.h"
+#include "base/rate_limiter.h"
 #include "takeover/control_message.h"
 #include "takeover/stream/stream_sender.h"
 
@@ -25,7 +26,9 @@ struct Link {
   /// Whether it is connected and its gateway answers, and since when that has been so.
   bool is_reachable = false;
   TimePoint reachability_time = station.get_time();
-  TimePoint answer_time = TimePoint::min();  ///< Of the latest GatewayAnswer.
+  TimePoint answer_time = TimePoint::min();   ///< Of the latest GatewayAnswer.
+  TimePoint traffic_time = TimePoint::min();  ///< Of the latest RelayedDatagram or Command.
+  mutable RateLimiter refresh_limiter;        ///< See RobotLocator.
 
   void handle_event(const Event& event);
   [[nodiscard]] LinkStatus get_status() const { return station.get_link_status(id); }

@@ -57,6 +57,7 @@ void OperatorStation::handle_delivery(const Delivery& delivery) {
     return;
   }
   if (const auto* datagram = std::get_if<RelayedDatagram>(&*message)) {
+    link.traffic_time = context_.endpoint.get_time();
     if (const auto entry = robots_by_stream_.find(datagram->stream);
         entry != robots_by_stream_.end()) {
       entry->second->handle_datagram(link, delivery, *datagram);

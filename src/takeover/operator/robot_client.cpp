@@ -27,6 +27,8 @@ constexpr Duration kSearchDelay = 250ms;
 constexpr Duration kLinkRecoveryTime = 1500ms;
 /// Longer than a robot with the default lease looks for its operator.
 constexpr Duration kMaxSearchDuration = 15s;
+/// A link without traffic for this long knows less of the operator's paths than a busy one.
+constexpr Duration kLinkIdleTimeout = 2s;
 /// A blocking reason is logged once it has lasted longer than an ordinary acquisition or failover.
 constexpr Duration kReasonLogDelay = 1s;
 constexpr Duration kReasonLogInterval = 5s;
@@ -172,6 +174,9 @@ void RobotClient::handle_message(Link& link, TimePoint /*send_time*/, const Gate
       end_connection({ResetReason::revoked});
     }
   } else if (locator_.record_answer(now, link, answer.progress)) {
+    if (get_holder_name().empty()) {  // Only a driven robot keeps a standby without moving.
+      prepare_idle_link(link);
+    }
     send_requests(kTickInterval);
   }
   if (answer.progress == RequestProgress::standby && is_robot_silent(now)) {
@@ -256,8 +261,10 @@ bool RobotClient::follow_robot(Link& link, TimePoint send_time, Epoch epoch,
   const bool is_connected = events_.get_epoch() != 0;
   if (std::exchange(robot_epoch_, epoch) != epoch) {
     move_deadline_ = kNever;
-    if (is_connected && is_holder() && robot_link_ != &link && robot_link_->is_reachable) {
-      context_.endpoint.inherit_paths(link.id, robot_link_->id);
+    if (is_connected && is_holder()) {
+      inherit_paths(link, *robot_link_);
+    } else {
+      prepare_idle_link(link);
     }
   }
   robot_link_ = &link;
@@ -267,6 +274,20 @@ bool RobotClient::follow_robot(Link& link, TimePoint send_time, Epoch epoch,
   update_stream(now, status, is_own);
   record_arrival(now);
   return true;
+}
+
+void RobotClient::inherit_paths(const Link& link, const Link& source) {
+  if (&link != &source && source.is_reachable) {
+    context_.endpoint.inherit_paths(link.id, source.id);
+  }
+}
+
+void RobotClient::prepare_idle_link(const Link& link) {
+  const TimePoint idle_start = context_.endpoint.get_time() - kLinkIdleTimeout;
+  const Link& source = *std::ranges::max_element(context_.links, {}, &Link::traffic_time);
+  if (link.traffic_time < idle_start && source.traffic_time >= idle_start) {
+    inherit_paths(link, source);
+  }
 }
 
 void RobotClient::start_epoch() {
@@ -613,7 +634,8 @@ SendResult RobotClient::send_commands(Batch batch, const SendOptions& options) {
   if (is_too_large(batch)) {
     result = context_.refuse_commands(batch, RefusalReason::too_large);
   } else {
-    const Link& link = route_.select_link(batch, options);
+    Link& link = route_.select_link(batch, options);
+    link.traffic_time = context_.endpoint.get_time();
     // A command could pass the queued request, but not a copy of it on its own subchannel.
     // With a higher priority than the commands, the copy would displace a long one.
     SendOptions copy_options = control_options_;
@@ -676,9 +698,11 @@ void RobotClient::send_requests(Duration interval) {
     return;
   }
   const TimePoint now = context_.endpoint.get_time();
-  const bool is_search_active = is_searching(now);
+  using enum RobotLocator::Urgency;
+  const auto access_urgency = find_requesting_takeover() != nullptr ? takeover : observation;
+  const auto urgency = is_searching(now) ? search : access_urgency;
   for (const Link& link : context_.links) {
-    if (locator_.take_request(now, link, interval, is_search_active)) {
+    if (locator_.take_request(now, link, interval, urgency)) {
       ordered_subchannels_.clear();
       send_request(link, control_options_);
     }

@@ -105,6 +105,10 @@ class RobotClient {
   /// status is outdated or from another robot.
   [[nodiscard]] bool follow_robot(Link& link, TimePoint send_time, Epoch epoch,
                                   const LeaseStatus& status);
+  void inherit_paths(const Link& link, const Link& source);
+  /// Gives `link`, if it is idle, the rates and the reorder tolerance of a busy one, so that the
+  /// robot's first datagrams there are not lost to learning them.
+  void prepare_idle_link(const Link& link);
   /// Gives the applications an epoch above all earlier ones, of any robot.
   void start_epoch();
   void update_stream(TimePoint now, const LeaseStatus& status, bool is_own);

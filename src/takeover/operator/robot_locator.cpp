@@ -14,6 +14,10 @@ using namespace std::chrono_literals;
 constexpr Duration kParkedInterval = 30s;
 /// A gateway does not park a request that it refuses, and its key files may change.
 constexpr Duration kRefusedInterval = 1s;
+/// After this time without an answer, the refresh of a parked request counts as lost.
+constexpr Duration kRefreshTimeout = 1s;
+/// For each gateway, so that the refreshes of 1,000 observations take 20 s, and fill no queue.
+constexpr RateLimit kRefreshLimit{.events_per_second = 50, .burst_size = 5};
 /// How long after the start a gateway may take to answer the handshake, and to complete it. One
 /// that is farther away could not serve the default lifetime.
 constexpr Duration kHandshakeAnswerTimeout = 120ms;
@@ -26,7 +30,7 @@ constexpr Duration kFirstStatusTimeout = 1s;
 }  // namespace
 
 bool RobotLocator::take_request(TimePoint now, const Link& link, Duration interval,
-                                bool is_searching) {
+                                Urgency urgency) {
   Contact& contact = contacts_[link.id];
   if (contact.progress <= RequestProgress::elsewhere) {
     if (!link.is_reachable) {
@@ -34,15 +38,20 @@ bool RobotLocator::take_request(TimePoint now, const Link& link, Duration interv
     }
     if (!contact.progress) {
       interval = std::min(interval, kTickInterval);
-    } else if (!is_searching) {
+    } else if (urgency != Urgency::search) {
+      const Duration parked_interval = contact.is_answered ? kParkedInterval : kRefreshTimeout;
       interval =
-          contact.progress == RequestProgress::elsewhere ? kParkedInterval : kRefusedInterval;
+          contact.progress == RequestProgress::elsewhere ? parked_interval : kRefusedInterval;
     }
   }
-  if (!link.is_connected || now < contact.request_time + interval - kTickInterval / 2) {
+  const bool is_paced =
+      urgency == Urgency::observation && contact.progress == RequestProgress::elsewhere;
+  if (!link.is_connected || now < contact.request_time + interval - kTickInterval / 2 ||
+      (is_paced && !link.refresh_limiter.take_token(now, kRefreshLimit))) {
     return false;
   }
   contact.request_time = now;
+  contact.is_answered = false;
   if (!contact.wait_end) {
     contact.wait_end = now + link.get_status().rtt + kAnswerMargin;
   }
@@ -52,6 +61,7 @@ bool RobotLocator::take_request(TimePoint now, const Link& link, Duration interv
 bool RobotLocator::record_answer(TimePoint now, const Link& link, RequestProgress progress) {
   Contact& contact = contacts_[link.id];
   const auto previous = std::exchange(contact.progress, progress);
+  contact.is_answered = true;
   if (progress <= RequestProgress::elsewhere) {
     contact.has_status = contact.is_skipped = false;
   }

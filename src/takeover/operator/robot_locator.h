@@ -16,10 +16,13 @@ class RobotLocator {
  public:
   explicit RobotLocator(const std::deque<Link>& links) : links_(links) {}
 
+  enum class Urgency : std::uint8_t { observation, takeover, search };
+
   /// Returns true, and counts it as sent, if `link` needs a request. A gateway that has the robot
-  /// needs one per `interval`, and so does every reachable one if `is_searching`.
+  /// needs one per `interval`, and so does every reachable one in a search. The refresh of a parked
+  /// request is repeated until its answer, and those of all observations share a rate.
   [[nodiscard]] bool take_request(TimePoint now, const Link& link, Duration interval,
-                                  bool is_searching);
+                                  Urgency urgency);
   /// Returns true if the robot has just arrived at `link`.
   bool record_answer(TimePoint now, const Link& link, RequestProgress progress);
   /// Returns true if this is the first answer of a gateway that skip_silent_links has skipped.
@@ -40,6 +43,7 @@ class RobotLocator {
     std::optional<RequestProgress> progress;  ///< Of the latest request that was answered.
     bool has_status = false;                  ///< Since the robot has arrived there.
     bool is_skipped = false;
+    bool is_answered = false;  ///< Since `request_time`.
     TimePoint request_time = kDistantPast;
     std::optional<TimePoint> wait_end;  ///< For the answer or the status. Set by the first request.
   };
