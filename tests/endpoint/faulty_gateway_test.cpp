@@ -258,6 +258,42 @@ TEST(SmallGatewayTest, RobotsLeaveLossyGatewayAlthoughOneOtherLosesNothing) {
   EXPECT_LE(count_remaining_robots(true), 1);
 }
 
+/// Eight robots are at gateway 0, because gateway 1 is farther.
+class EmptyGatewayTest : public testing::Test {
+ public:
+  void SetUp() override {
+    fleet.gateways[1].extra_delay = 12ms;
+    fleet.start_traffic(10ms);
+    fleet.start_all(5s);
+    ASSERT_THAT(fleet.gateways[1].find_events<Connected>(), testing::IsEmpty());
+  }
+  /// Makes the gateways below `gateway_count` lose 2% of their incoming packets.
+  void start_loss(std::size_t gateway_count) {
+    fleet.filter = [=, this](const TestPacket& packet) {
+      return !packet.is_uplink() || packet.get_gateway_index() >= gateway_count ||
+             fleet.random.draw_integer() % 50 != 0;
+    };
+  }
+
+  TestFleet fleet{{.robot_count = 8, .gateway_count = 2}};
+};
+
+TEST_F(EmptyGatewayTest, TakesRobotsOfGatewayWithTwoPercentLoss) {
+  start_loss(1);
+  fleet.run_for(12s);
+  EXPECT_EQ(std::ranges::count(fleet.robots, 0U, &TestRobot::get_gateway_index), 0);
+  EXPECT_EQ(fleet.gateways[0].get_core().get_service_states().failing, wire::kUplinkService);
+}
+
+TEST_F(EmptyGatewayTest, CommonLossCostsOneTrialAndIsNoFailure) {
+  start_loss(2);
+  for (int second = 0; second < 30; ++second) {
+    fleet.run_for(1s);
+    ASSERT_EQ(fleet.gateways[0].get_core().get_service_states().failing, 0U);
+  }
+  EXPECT_LE(fleet.gateways[1].find_events<Connected>().size(), 1U);
+}
+
 TEST_F(FaultyGatewayTest, RobotsWithLossyLinksStayIfTwoOthersOfTheirGatewayLoseNothing) {
   fleet.options.loss_ratio = 0;
   fleet.run_for(2s);
