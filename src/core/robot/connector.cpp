@@ -61,6 +61,7 @@ Connector::Connector(TimePoint now, const RobotCoreConfig& config, const LocalPa
       permanent_standby_(sessions),
       search_(config, paths, events, random),
       placement_(search_.get_robot_key(), search_.get_gateways(), paths, random),
+      delay_monitor_(search_.get_robot_key(), search_.get_gateways(), paths, random),
       operator_locator_(search_.get_robot_key(), config.instance, search_.get_gateways(), paths,
                         random) {
   search_.start(now, {.cause = cause_, .pings_first = true});
@@ -71,6 +72,7 @@ std::optional<DropReason> Connector::handle_packet(TimePoint now, const Received
   if (handshake::decode_ping_reply(view)) {
     search_.handle_ping_reply(now, packet, view);
     placement_.handle_packet(now, packet, view);
+    delay_monitor_.handle_packet(packet, view);
     if (const auto gateway = operator_locator_.handle_packet(now, packet, view)) {
       relocate_standby(now, *gateway);
     }
@@ -115,6 +117,7 @@ void Connector::handle_timeout(TimePoint now) {
   }
   update_state(now);
   improve_placement(now);
+  leave_slow_gateway(now);
   if (search_.handle_timeout(now) || permanent_standby_.handle_timeout(now)) {
     probe_gateway(now);
   }
@@ -135,6 +138,17 @@ void Connector::improve_placement(TimePoint now) {
     permanent_standby_.abort_session(now);
   }
   update_state(now);
+}
+
+void Connector::leave_slow_gateway(TimePoint now) {
+  if (is_stopped_ || now < delay_monitor_.get_next_timeout()) {
+    return;
+  }
+  const auto gateway = delay_monitor_.handle_timeout(now, *sessions_.find_session(current_id_));
+  if (gateway && !operator_locator_.needs_standby()) {
+    policy_.handle_faster_gateway(now, *gateway);
+    update_state(now);
+  }
 }
 
 void Connector::update_state(TimePoint now) {
@@ -159,6 +173,7 @@ void Connector::update_state(TimePoint now) {
   }
   placement_.observe_sessions(now, sessions_.find_session(current_id_),
                               permanent_standby_.find_session());
+  delay_monitor_.observe_session(now, sessions_.find_session(current_id_));
 }
 
 void Connector::update_standby(TimePoint now) {
@@ -206,6 +221,7 @@ TimePoint Connector::get_next_timeout() const {
   return std::min({search_.get_next_timeout(), handover_.get_next_timeout(), activation_time_,
                    departure_time_, hold_.end_time, permanent_standby_.get_next_timeout(),
                    has_session ? placement_.get_next_timeout() : kNever,
+                   has_session ? delay_monitor_.get_next_timeout() : kNever,
                    has_session ? operator_locator_.get_next_timeout() : kNever,
                    has_session ? policy_.get_next_timeout() : kNever});
 }
@@ -305,6 +321,7 @@ void Connector::start_search(TimePoint now) {
              !get_gateways().list_fallbacks(current->get_peer()).empty()) {
     SearchGoal goal{cause_, current->get_peer(), policy_.get_migration_offer(),
                     current->get_connection().get_service_notice()};
+    goal.offer_target = policy_.get_offer_target();
     Duration delay = cause_ == SearchCause::drain ? random_.draw_duration(kDrainJitter) : 0s;
     if (cause_ == SearchCause::silence) {
       const Duration max_rtt = current->get_connection().get_rtt_range().max;
@@ -499,9 +516,9 @@ TimePoint Connector::prepare_activation(TimePoint now, const endpoint::Session& 
   if (cause_ == SearchCause::silence) {  // The draining gateway cannot permit the move.
     return cause_time_ + kDrainSilenceTolerance;
   }
-  if ((policy_.is_moving_nearer() || policy_.is_leaving_for_loss()) &&
-      operator_locator_.is_missing_at(standby)) {
-    return kNever;  // The migration offer expires.
+  if (is_standby_worse(now, *current, standby)) {
+    departure_.cancel(now, current_id_);
+    return kNever;  // The migration offer expires, unless the standby improves.
   }
   // A wait for observers would prolong the losses at a faulty gateway, or the driver's outage.
   return departure_.prepare(
@@ -509,6 +526,13 @@ TimePoint Connector::prepare_activation(TimePoint now, const endpoint::Session& 
       {.is_permitted = is_move_permitted_ && !operator_locator_.is_missing_at(standby),
        .may_await_observers =
            !policy_.is_leaving_faulty_gateway() && !operator_locator_.needs_standby()});
+}
+
+bool Connector::is_standby_worse(TimePoint now, const endpoint::Session& current,
+                                 const endpoint::Session& standby) const {
+  const auto& offer = policy_.get_migration_offer();
+  return offer && (operator_locator_.is_missing_at(standby) ||
+                   delay_monitor_.is_too_slow(now, current, standby, offer->cause));
 }
 
 void Connector::activate_standby(TimePoint now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/robot/delay_monitor.h"
 #include "core/robot/departure.h"
 #include "core/robot/handover.h"
 #include "core/robot/move_policy.h"
@@ -37,6 +38,7 @@ class Connector {
   [[nodiscard]] std::optional<Transmit> poll_transmit(TimePoint now, std::span<std::byte> buffer) {
     auto transmit = search_.poll_transmit(now, buffer);
     transmit = transmit ? transmit : placement_.poll_transmit(now, buffer);
+    transmit = transmit ? transmit : delay_monitor_.poll_transmit(now, buffer);
     return transmit ? transmit : operator_locator_.poll_transmit(now, buffer);
   }
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -54,6 +56,7 @@ class Connector {
   [[nodiscard]] Duration get_transit_time() const;
   [[nodiscard]] Handover& get_handover() { return handover_; }
   [[nodiscard]] const Handover& get_handover() const { return handover_; }
+  [[nodiscard]] DelayMonitor& get_delay_monitor() { return delay_monitor_; }
   void set_operator_contact(TimePoint now, OperatorContact contact) {
     operator_locator_.set_contact(now, contact);
   }
@@ -87,6 +90,7 @@ class Connector {
   void check_standby_gateway(TimePoint now, const endpoint::Session& current,
                              const endpoint::Session& standby);
   void improve_placement(TimePoint now);
+  void leave_slow_gateway(TimePoint now);
   /// Moves to the permanent standby, or replaces it, if the operator needs that.
   void follow_operator(TimePoint now);
   /// Opens the permanent standby at `gateway`, where an operator searches.
@@ -96,6 +100,9 @@ class Connector {
   void abort_standby(TimePoint now);
   /// Returns `now` if `standby` is to be activated, and otherwise when to call again.
   [[nodiscard]] TimePoint prepare_activation(TimePoint now, const endpoint::Session& standby);
+  /// Returns true if the robot is better off where it is, so that a migration offer must wait.
+  [[nodiscard]] bool is_standby_worse(TimePoint now, const endpoint::Session& current,
+                                      const endpoint::Session& standby) const;
   void activate_standby(TimePoint now);
 
   const RobotCoreConfig& config_;
@@ -123,6 +130,7 @@ class Connector {
   PermanentStandby permanent_standby_;
   GatewaySearch search_;
   PlacementMonitor placement_;
+  DelayMonitor delay_monitor_;
   OperatorLocator operator_locator_;
 };
 

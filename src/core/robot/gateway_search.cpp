@@ -292,6 +292,9 @@ void GatewaySearch::update_cycles() {
 }
 
 bool GatewaySearch::is_offer_target(PeerId gateway) const {
+  if (goal_.offer_target) {
+    return gateway == *goal_.offer_target;
+  }
   switch (goal_.migration_offer->cause) {
     case wire::MoveCause::imbalance:
       // Only PlacementMonitor moves a robot nearer, so that its hold time applies.

@@ -29,6 +29,8 @@ struct SearchGoal {
   bool probes_early = false;
   /// Whether the robot knows no distances yet, and contacts a gateway that answers a ping soonest.
   bool pings_first = false;
+  /// The only gateway that may get `migration_offer`.
+  std::optional<PeerId> offer_target;
 };
 
 /// Finds a gateway that accepts the robot. It contacts the members in the order of the

@@ -45,11 +45,22 @@ void MovePolicy::handle_move_request(TimePoint now, const wire::MoveRequest& req
   const Duration dwell_time = is_second_move ? kFailoverDwellTime : kMinDwellTime;
   if (request.cause == wire::MoveCause::drain) {
     is_draining_ = true;
-  } else if ((now - connect_time_ >= dwell_time || request.cause == wire::MoveCause::distance ||
-              request.cause == wire::MoveCause::loss) &&
-             !migration_offer_) {
+  } else if (now - connect_time_ >= dwell_time || request.cause == wire::MoveCause::distance ||
+             request.cause == wire::MoveCause::loss) {
+    start_offer(now, request);
+  }
+}
+
+void MovePolicy::handle_faster_gateway(TimePoint now, PeerId gateway) {
+  start_offer(now, {wire::MoveCause::distance}, gateway);
+}
+
+void MovePolicy::start_offer(TimePoint now, const wire::MoveRequest& request,
+                             std::optional<PeerId> target) {
+  if (!migration_offer_) {
     migration_offer_ = request;
     migration_offer_expiry_time_ = now + kMigrationOfferLifetime;
+    offer_target_ = target;
   }
 }
 
@@ -65,10 +76,7 @@ void MovePolicy::handle_service_notice(TimePoint now, wire::ServiceNotice notice
     const Duration interval = std::clamp(now - fault_time_ - kFaultOfferBurstDuration,
                                          kMinFaultOfferInterval, kMaxFaultOfferInterval);
     fault_offer_time_ = now + interval + random.draw_duration(interval);
-    if (!migration_offer_) {
-      migration_offer_ = {wire::MoveCause::fault};
-      migration_offer_expiry_time_ = now + kMigrationOfferLifetime;
-    }
+    start_offer(now, {wire::MoveCause::fault});
   }
 }
 
@@ -95,7 +103,7 @@ SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& ses
   const bool is_path_congested = now < congestion_end_time_ && now >= common_queue_end_time_;
   if (silence_.is_silent() || is_draining_ || is_busy || now >= migration_offer_expiry_time_ ||
       (migration_offer_ && migration_offer_->cause != wire::MoveCause::fault &&
-       migration_offer_->cause != wire::MoveCause::loss &&
+       migration_offer_->cause != wire::MoveCause::loss && !offer_target_ &&
        ((session.is_driven() && !is_moving_nearer()) || is_path_congested))) {
     migration_offer_.reset();
   }

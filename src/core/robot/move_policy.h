@@ -21,6 +21,8 @@ class MovePolicy {
   };
 
   void handle_move_request(TimePoint now, const wire::MoveRequest& request);
+  /// Makes a migration offer to `gateway`, which DelayMonitor has found to be faster.
+  void handle_faster_gateway(TimePoint now, PeerId gateway);
   /// While `notice` has a failing service, the robot makes migration offers, with a backoff.
   void handle_service_notice(TimePoint now, wire::ServiceNotice notice, RandomSource& random);
   void handle_declined_offer() { migration_offer_.reset(); }
@@ -51,11 +53,15 @@ class MovePolicy {
   [[nodiscard]] const std::optional<wire::MoveRequest>& get_migration_offer() const {
     return migration_offer_;
   }
+  [[nodiscard]] std::optional<PeerId> get_offer_target() const { return offer_target_; }
   [[nodiscard]] TimePoint get_connect_time() const { return connect_time_; }
   /// Returns when update_cause may have another result without any input.
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
+  /// Does nothing while there is another migration offer.
+  void start_offer(TimePoint now, const wire::MoveRequest& request,
+                   std::optional<PeerId> target = std::nullopt);
   /// Returns until when the silence may be a stall.
   [[nodiscard]] TimePoint get_tolerance_end(const endpoint::Session& session) const;
   /// Returns by when the silent gateway has had a subflow on a path that gave `evidence`.
@@ -70,6 +76,7 @@ class MovePolicy {
   /// A request to move that the robot need not follow.
   std::optional<wire::MoveRequest> migration_offer_;
   TimePoint migration_offer_expiry_time_;
+  std::optional<PeerId> offer_target_;  ///< Of the latest migration offer, if it has only one.
   TimePoint congestion_check_time_ = kDistantPast;
   TimePoint congestion_end_time_ = kDistantPast;
   TimePoint common_queue_end_time_ = kDistantPast;

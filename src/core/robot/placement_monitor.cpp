@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/robot/delay_monitor.h"
+
 namespace mpdgram::robot {
 namespace {
 
@@ -90,7 +92,7 @@ void PlacementMonitor::handle_packet(TimePoint now, const ReceivedPacket& packet
                                      const wire::PacketView& view) {
   survey_.handle_packet(packet, view);
   if (const auto answer = pinger_.handle_packet(packet, view)) {
-    responders_.push_back(answer->gateway);
+    answers_.push_back(*answer);
     check_time_ = std::min(check_time_, now + kMinCheckInterval);
   }
 }
@@ -101,7 +103,7 @@ PlacementMonitor::Advice PlacementMonitor::handle_timeout(TimePoint now,
   if (now < check_time_) {
     return Advice::none;
   }
-  const Advice advice = finish_check(now);
+  const Advice advice = finish_check(now, current);
   start_check(now, current);
   return advice;
 }
@@ -143,18 +145,24 @@ void PlacementMonitor::update_survey(TimePoint now, const endpoint::Session& cur
   survey_time_ = now + interval + random_.draw_duration(interval);
 }
 
-PlacementMonitor::Advice PlacementMonitor::finish_check(TimePoint now) {
-  const std::vector<PeerId> responders = std::exchange(responders_, {});
+PlacementMonitor::Advice PlacementMonitor::finish_check(TimePoint now,
+                                                        const endpoint::Session& current) {
+  const std::vector<GatewayPinger::Answer> answers = std::exchange(answers_, {});
   pinger_.clear();
   const auto has_responder = [&](auto predicate) {
-    return std::ranges::any_of(responders, predicate);
+    return std::ranges::any_of(answers, predicate, &GatewayPinger::Answer::gateway);
   };
   if (has_responder([&](PeerId gateway) { return !gateways_.get_distance(gateway); }) &&
       !survey_.is_active()) {
     survey_time_ = std::min(survey_time_, std::max(now, survey_end_time_ + kMaxCheckInterval));
   }
-  if (!has_responder(
-          [&](PeerId gateway) { return gateways_.is_nearer(gateway, *current_gateway_); })) {
+  const auto current_rtt = find_responsive_rtt(now, current);
+  // The route to a gateway may have become slow since the survey.
+  const auto is_from_nearer_gateway = [&](const GatewayPinger::Answer& answer) {
+    return gateways_.is_nearer(answer.gateway, *current_gateway_) &&
+           !is_clearly_slower(answer.rtt, current_rtt.value_or(answer.rtt));
+  };
+  if (std::ranges::none_of(answers, is_from_nearer_gateway)) {
     return_time_ = kNever;
   } else if (return_time_ == kNever) {
     return_time_ = now + draw_hold_time();

@@ -40,7 +40,7 @@ class PlacementMonitor {
   void restart_checks(TimePoint now);
   void update_survey(TimePoint now, const endpoint::Session& current);
   /// Evaluates the answers of the previous check.
-  [[nodiscard]] Advice finish_check(TimePoint now);
+  [[nodiscard]] Advice finish_check(TimePoint now, const endpoint::Session& current);
   /// Pings some of the gateways that the robot would prefer, or whose distance it does not know.
   void start_check(TimePoint now, const endpoint::Session& current);
   [[nodiscard]] bool is_better_standby(PeerId gateway) const;
@@ -56,7 +56,7 @@ class PlacementMonitor {
   TimePoint check_time_ = kNever;
   Duration check_interval_{};
   unsigned check_count_ = 0;
-  std::vector<PeerId> responders_;  ///< To the latest check.
+  std::vector<GatewayPinger::Answer> answers_;  ///< To the latest check.
   /// When the robot moves nearer if every check until then is answered, or kNever.
   TimePoint return_time_ = kNever;
   /// The number of recent moves to a farther gateway.

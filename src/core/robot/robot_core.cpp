@@ -73,6 +73,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   }
 
   SendResult send_batch(TimePoint now, Batch batch, const SendOptions& options) override {
+    connector_.get_delay_monitor().record_lifetime(now, options.lifetime);
     prefetch_after_sleep(now);
     if (!connector_.is_moving(now) || get_uplink_hold().is_exempt(options.channel) ||
         send::validate_batch(now, batch, options)) {
@@ -108,6 +109,7 @@ class RobotCoreImpl final : public endpoint::BasicCore<RobotCore> {
   void set_relay_delay(Duration delay) override {
     get_endpoint_context().relay_delay = delay;
     connector_.get_handover().set_relay_delay(delay);
+    connector_.get_delay_monitor().set_relay_delay(delay);
   }
 
   void set_operator_contact(TimePoint now, OperatorContact contact) override {
