@@ -185,6 +185,21 @@ def test_epochs_continue_those_of_the_pages_earlier_connections(site: Site) -> N
     assert page.list_records("state")[-1]["epoch"] > 2**50
 
 
+def test_robots_epoch_does_not_reach_the_page(site: Site) -> None:
+    assert site.robot.stop() == 0
+    (site.robot.state_directory / "epoch").write_text(f"{2**54}\n")
+    site.robot.start()
+    site.robot.wait_for_log(": connected")
+    page = site.console.open_page("alice")
+    page.request_access("observe")
+    page.wait_for_state(observation="active")
+    grant = site.issuer.sign_grant("alice", page.public_key)
+    epoch = page.list_records("state")[-1]["epoch"]
+    assert 0 < epoch < 2**53
+    page.send_record("proof", **page.make_proof(grant, 7), latestEpoch=epoch)
+    page.wait_for_record("identity", request=7)
+
+
 def test_connection_needs_the_origin_and_a_fresh_proof(fleet: Fleet, site: Site) -> None:
     port = site.console.address.split(":")[1]
     for origin in (None, "null", f"http://rebound.example:{port}"):

@@ -17,6 +17,7 @@
 #include "daemon/takeover/stream_epoch_store.h"
 #include "runtime/driver/system_random_source.h"
 #include "runtime/io/background_thread.h"
+#include "runtime/log/epoch_store.h"
 #include "runtime/log/log_config.h"
 #include "runtime/log/state_lock.h"
 #include "takeover/lease_policy.h"
@@ -45,6 +46,10 @@ takeover::StationConfig make_station_config(const OperatorServiceConfig& config,
   if (epoch_store != nullptr) {
     station.latest_epoch = epoch_store->load_epoch(config.robot_name.value_or(""));
     station.store_epoch = std::bind_front(&StreamEpochStore::store_epoch, epoch_store);
+  } else {
+    // A page's script has integers of 53 bits.
+    station.latest_epoch = log::to_epoch(std::chrono::system_clock::now());
+    station.follows_robot_epochs = false;
   }
   return station;
 }

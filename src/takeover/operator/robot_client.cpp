@@ -292,7 +292,8 @@ void RobotClient::prepare_idle_link(const Link& link) {
 
 void RobotClient::start_epoch() {
   StationConfig& config = context_.config;
-  config.latest_epoch = std::max(robot_epoch_, config.latest_epoch + 1);
+  config.latest_epoch =
+      std::max(config.follows_robot_epochs ? robot_epoch_ : Epoch{}, config.latest_epoch + 1);
   config.store_epoch(config.latest_epoch);
   events_.write_connected(config.latest_epoch);
   unblock_senders();

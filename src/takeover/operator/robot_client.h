@@ -25,6 +25,8 @@ struct StationConfig {
   Epoch latest_epoch = 0;
   /// Called with each new epoch before the applications see it.
   std::function<void(Epoch)> store_epoch = [](Epoch /*epoch*/) {};
+  /// Whether a new epoch is at least the robot's. That can have 61 bits, and raises all later ones.
+  bool follows_robot_epochs = true;
 };
 
 /// What the robots of an OperatorStation share.
