@@ -21,6 +21,7 @@ A model that tested the administration. The extended `SubsetTest` found the last
 ## Cost
 
 A disk that loses the synced writes of a whole connection now gives `unverified` instead of a contradiction. Proof would need the gateway to state its run in the handshake.
+Without creation times and file handles, as on ramfs, no file is provably an original, so `events` lists no crash. Without creation times alone, that holds for a crash of 0.5.0 just before the upgrade.
 
 ## What remains of K12
 

@@ -15,7 +15,8 @@ Both rules for an unterminated last line were absolute: the update trusted any t
 
 ## Fix
 
-An unterminated entry without a role is invalid if it ends in a space, or if its name or key is an observer's. The watcher keeps a last line with a whole key, unless it is a new
+An unterminated, changed entry without a role is invalid if it alone ends in a space, or if its name or key is an observer's. Refusing every final space
+blocked the revocations of a generator that writes empty roles, as a model that tested the fix showed. The watcher keeps a last line with a whole key, unless it is a new
 operator's without a role. A new key that is cut exactly at its end has the bytes of a valid file without a final line break, so no reader can refuse only that one.
 
 ## Test
@@ -24,4 +25,4 @@ operator's without a role. A new key that is cut exactly at its end has the byte
 
 ## Cost
 
-An operators file that ends in a driver's key and a space, without a line break, prevents a start.
+An operators file that ends in its only driver's key and a space, without a line break, prevents a start.

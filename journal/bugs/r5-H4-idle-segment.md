@@ -18,9 +18,12 @@ An idle writer checks the path four times per second, as a busy one does, and th
 is written again, and a new one starts. It also repeats a rewrite that has failed. A crash within those 250 ms still loses the records, because
 nothing can keep a file that somebody else deletes.
 
+A model that tested this fix found that it ended the segment sooner, so that `rm` followed by a restore replaced the finished file with its older copy. The writer now
+also keeps the previous segment open after a rewrite, and writes it again over a copy of another size.
+
 ## Test
 
-`LiveSegmentTest.IdleWriterRewritesReplacedOrDeletedSegment`.
+`LiveSegmentTest.RestoreAfterRewriteLosesNoCommit` and `IdleWriterRewritesReplacedOrDeletedSegment`.
 
 ## Cost
 

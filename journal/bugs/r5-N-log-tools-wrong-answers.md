@@ -14,7 +14,7 @@ A short read counted as padding, so the second pass found fewer records than the
 
 ## Fix
 
-A segment that ends before its inspected size is skipped, like a deleted one. A gateway has a name per epoch, like a robot.
+A short read of a segment skips it, like a deleted one. A first fix compared the parsed size instead, and missed a file of 0 bytes, which passes for a torn header. A gateway has a name per epoch, like a robot.
 
 ## Test
 

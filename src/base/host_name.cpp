@@ -50,9 +50,12 @@ bool is_host(std::string host) {
 bool has_octal_number(const std::string& host) {
   std::vector<std::string> numbers;
   boost::split(numbers, host, boost::is_any_of("."));
-  return host.find_first_not_of("0123456789.") == std::string::npos &&
+  in_addr address{};
+  return (host.find_first_not_of("0123456789.") == std::string::npos ||
+          inet_aton(host.c_str(), &address) != 0) &&
          std::ranges::any_of(numbers, [](const std::string& number) {
-           return number.starts_with('0') && number.find_first_not_of('0') < number.size() - 1;
+           return number.starts_with('0') && number.find_first_of("xX") == std::string::npos &&
+                  number.find_first_not_of('0') < number.size() - 1;
          });
 }
 

@@ -49,8 +49,9 @@ class GatewayStoreTest : public testing::TestWithParam<bool> {
   void learn_list(const Numbers& configured_numbers, std::uint64_t version, const Numbers& numbers,
                   const Numbers& revoked_numbers = {}) const {
     GatewayStore store = open_store(configured_numbers);
-    const auto list =
+    auto list =
         membership::make_list(version, make_gateways(numbers), make_gateways(revoked_numbers));
+    list.revoked_authority = revoked_authority;
     EXPECT_TRUE(store.get_membership()->handle_list(
         make_gateway(0), membership::sign_test_list(list, authority_number).bytes));
     store.save_changes();
@@ -59,6 +60,7 @@ class GatewayStoreTest : public testing::TestWithParam<bool> {
   log::DiagnosticRecorder diagnostics;
   TemporaryDirectory directory;
   unsigned authority_number = 0;
+  std::optional<PublicKey> revoked_authority;
 };
 
 TEST_P(GatewayStoreTest, GatewayThatHasMovedToAnotherFleetDoesNotSelectList) {
@@ -84,11 +86,20 @@ TEST_P(GatewayStoreTest, RevocationAppliesToOlderListsOfEveryOtherConfiguration)
   EXPECT_EQ(get_state({9}, 3), MembershipState::member);
 }
 
-TEST_P(GatewayStoreTest, AnyListOfNewAuthorityEndsRevocationThatThiefLeftInAnotherFile) {
+TEST_P(GatewayStoreTest, RevocationOfThiefEndsRevocationThatThiefLeftInAnotherFile) {
   learn_list({0, 1}, UINT64_MAX, {7}, {9});
   authority_number = 1;
   learn_list({8}, 1, {8, 9});
+  EXPECT_EQ(get_state({8}, 9), MembershipState::retired);
+  revoked_authority = membership::get_authority_key(0);
+  learn_list({8}, 2, {8, 9});
   EXPECT_EQ(get_state({8}, 9), MembershipState::member);
+}
+
+TEST_P(GatewayStoreTest, OmissionDoesNotReviveEndedRevocationOfAnotherFile) {
+  learn_list({9}, 3, {9, 3});
+  learn_list({9}, 4, {9});
+  EXPECT_EQ(get_state({9}, 3), MembershipState::fallback);
 }
 
 TEST_P(GatewayStoreTest, FileOfRelease3BelongsToFirstConfigurationThatItKnows) {
@@ -162,7 +173,7 @@ TEST_P(OperatorStoreTest, FilesOfRelease4KeepTheirRevocationsOfEachOthersKeys) {
   EXPECT_EQ(get_state({8}, 2), MembershipState::retired);
   EXPECT_EQ(get_state({8}, 3), MembershipState::member);
   EXPECT_EQ(get_state({8}, 8), MembershipState::member);
-  learn_list({8}, 1, {2, 8});
+  learn_list({8}, 5, {2, 8});
   EXPECT_EQ(get_state({8}, 2), MembershipState::retired);
   learn_list({8}, 6, {2, 8});
   EXPECT_EQ(get_state({8}, 2), MembershipState::member);

@@ -40,8 +40,7 @@ class RevocationSearchTest : public testing::TestWithParam<unsigned> {
   void open_stores() {
     config.gateways = membership::make_gateways({0, 1 + draw_number(kGatewayCount - 1)});
     config.authorities = membership::get_test_fleet().authorities;
-    // Every list of an authority that a file has never had is newer, and an operator adds files.
-    if (!is_operator() && !revocation_versions.empty() && draw_number(2) == 0) {
+    if (draw_number(2) == 0) {
       config.authorities.erase(config.authorities.begin() + draw_number(2));
     }
     stores = {GatewayStore::open(config, is_operator()).value()};

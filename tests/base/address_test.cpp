@@ -10,7 +10,8 @@ namespace {
 using testing::HasSubstr;
 
 TEST(AddressTest, RefusesHostWhoseLeadingZerosChangeItsValue) {
-  for (const char* text : {"127.000.000.010:7000", "010.0.0.1:7000", "192.168.1.099:7000"}) {
+  for (const char* text :
+       {"127.000.000.010:7000", "010.0.0.1:7000", "0x7f.0.0.010:7000", "192.168.1.099:7000"}) {
     const auto parts = parse_host_port(text);
     ASSERT_FALSE(parts) << text;
     EXPECT_THAT(parts.error().message, HasSubstr("leading 0"));

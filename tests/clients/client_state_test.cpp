@@ -72,6 +72,19 @@ TEST_F(ClientStateTest, RobotsLeaseChangeFollowsCommandsOfPreviousHolder) {
   EXPECT_EQ(poll_events(), (std::vector<EventDetail>{LeaseChange{}, Gap{1, 1}, Reset{}}));
 }
 
+TEST_F(ClientStateTest, ReceivePausesOnceBeforeCommandsOfNextHolder) {
+  ASSERT_EQ(state.add_peer({"gateway"}, true), PeerId{});
+  for (const SequenceNumber sequence : {0, 1}) {
+    state.add_event({.detail = LeaseChange{"holder"}});
+    add_datagram(sequence, kNever);
+  }
+  for (const SequenceNumber sequence : {0, 1}) {
+    EXPECT_FALSE(state.receive_datagram());
+    EXPECT_TRUE(state.has_output());
+    EXPECT_EQ(state.receive_datagram().value().sequence, sequence);
+  }
+}
+
 TEST_F(ClientStateTest, PlannedResetWaitsForUnreadDatagrams) {
   const Reset reset{ResetReason::drained, true};
   add_datagram(0, kNever);

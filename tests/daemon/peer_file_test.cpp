@@ -344,6 +344,13 @@ TEST_F(InvalidPeerFileTest, FileThatEndsBeforeRoleMakesNoObserverDriver) {
   EXPECT_EQ(reloader->get_error(), "");
 }
 
+TEST_F(InvalidPeerFileTest, FileWithEmptyRolesAndWithoutFinalLineBreakApplies) {
+  const std::string entry = "x " + get_key('x') + " ";
+  EXPECT_EQ(reload_file("operators", entry), "abcdefghijklx");
+  EXPECT_EQ(reload_file("operators", entry + "\nz " + make_public_key() + " "), "abcdefghijklxz");
+  EXPECT_EQ(reloader->get_error(), "");
+}
+
 TEST_F(InvalidPeerFileTest, ErrorMessageOfGeneratorRevokesNobody) {
   EXPECT_EQ(reload_file("robots", join_lines("abcdef") + "ERROR: connection lost\n"),
             "abcdefghijklxy");

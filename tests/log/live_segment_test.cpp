@@ -114,6 +114,26 @@ TEST_F(LiveSegmentTest, IdleWriterRewritesReplacedOrDeletedSegment) {
   }
 }
 
+TEST_F(LiveSegmentTest, RestoreAfterRewriteLosesNoCommit) {
+  SegmentWriter writer{config};
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  const fs::path segment = list_segments().front();
+  fs::copy(segment, copy_path);
+  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
+  fs::remove(segment);
+  ASSERT_TRUE(writer.commit_batch({}, {}));
+  for (const bool is_idle : {true, false}) {
+    fs::remove(segment);
+    fs::copy(copy_path, segment);
+    if (is_idle) {
+      writer.retry_writes();
+    } else {
+      ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(2)));
+    }
+    EXPECT_THAT(read_deliveries(), testing::Contains(1));
+  }
+}
+
 TEST_F(LiveSegmentTest, ArchivedSegmentIsFinishedInTheArchive) {
   SegmentWriter writer{config};
   ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));

@@ -169,7 +169,12 @@ TEST_F(MembershipTest, ListOfRemovedAuthorityStaysUsableUntilAnyListOfNewOneArri
   restart_robot({{get_authority_key(5)}});
   EXPECT_THAT(list_states(4), ElementsAre(retired, member, member, member));
   EXPECT_EQ(membership.get_list_id(), wire::GatewayListId{});
-  EXPECT_TRUE(publish_list(make_list(1, make_gateways({0, 3})), 5));
+  GatewayList list = make_list(1, make_gateways({0, 3}));
+  EXPECT_TRUE(publish_list(list, 5));
+  EXPECT_THAT(list_states(4), ElementsAre(retired, fallback, retired, member));
+  ++list.version;
+  list.revoked_authority = get_authority_key(1);
+  EXPECT_TRUE(publish_list(list, 5));
   EXPECT_THAT(list_states(4), ElementsAre(member, fallback, retired, member));
 }
 

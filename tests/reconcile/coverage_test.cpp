@@ -271,8 +271,10 @@ TEST_F(CoverageTest, ListsDeliveriesOfDeletedSenderSegmentAsReceived) {
 TEST_F(CoverageTest, LeavesSegmentThatIsCopiedAgainDuringTheRunUnverified) {
   const auto segments = write_rotated_run();
   log_index = index_logs({&directory.get_path(), 1}).value();
-  resize_file(segments.front(), log::kSegmentHeaderSize);
-  EXPECT_THAT(resolve_indexed_ranges(), ElementsAre("0-10 unverified"));
+  for (std::size_t size = log::inspect_segment(segments.front())->size; size-- > 0;) {
+    resize_file(segments.front(), size);
+    ASSERT_THAT(resolve_indexed_ranges(), ElementsAre("0-10 unverified")) << size;
+  }
 }
 
 TEST_F(CoverageTest, LeavesSegmentThatIsDeletedDuringTheRunUnverified) {

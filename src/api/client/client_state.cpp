@@ -65,6 +65,9 @@ void ClientState::add_initial_gap(PeerId peer, Epoch epoch, const Gap& gap) {
 
 void ClientState::add_event(Event event) {
   apply_event(event);
+  if (is_own_lease_change(event)) {
+    lease_change_positions_.push_back(added_datagram_count_);
+  }
   if (std::holds_alternative<Reset>(event.detail) && !follows_datagrams(event)) {
     release_lease_changes();  // No event follows a connection's Reset.
   }
@@ -80,11 +83,13 @@ void ClientState::add_event(Event event) {
 }
 
 // A datagram does not name its operator, so on a robot only the order tells whose command it is.
+bool ClientState::is_own_lease_change(const Event& event) const {
+  return std::holds_alternative<LeaseChange>(event.detail) && is_gateway(event.peer);
+}
+
 bool ClientState::follows_datagrams(const Event& event) const {
   const auto* const reset = std::get_if<Reset>(&event.detail);
-  return reset != nullptr
-             ? reset->is_planned_move
-             : std::holds_alternative<LeaseChange>(event.detail) && is_gateway(event.peer);
+  return reset != nullptr ? reset->is_planned_move : is_own_lease_change(event);
 }
 
 void ClientState::release_lease_changes() {
@@ -157,6 +162,12 @@ void ClientState::reset_connections(ResetReason reason) {
 
 std::optional<Datagram> ClientState::receive_datagram() {
   while (!datagrams_.empty()) {
+    if (passed_lease_change_count_ < lease_change_positions_.size() &&
+        lease_change_positions_[passed_lease_change_count_] + datagrams_.size() <=
+            added_datagram_count_) {
+      ++passed_lease_change_count_;
+      return std::nullopt;
+    }
     QueuedDatagram datagram = datagrams_.pop_front();
     const ipc::DatagramOffer& offer = datagram.offer;
     const TimePoint now = io::read_host_time();
@@ -225,6 +236,9 @@ std::optional<Event> ClientState::poll_event() {
   } else if (const auto* access = std::get_if<AccessChange>(&next.detail);
              access != nullptr && access->lease == AccessState::active) {
     driven_robot_ = next.peer;
+  } else if (is_own_lease_change(next) && !lease_change_positions_.empty()) {
+    lease_change_positions_.pop_front();
+    passed_lease_change_count_ -= std::min<std::size_t>(passed_lease_change_count_, 1);
   }
   return events_.pop_front();
 }

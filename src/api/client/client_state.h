@@ -39,6 +39,8 @@ class ClientState {
   /// Reports the end of every connection, when the client leaves its daemon.
   void reset_connections(ResetReason reason);
 
+  /// Returns nothing once before the first datagram that follows an unpolled LeaseChange of a
+  /// robot, so that an application that empties both queues in turn gets them in order.
   [[nodiscard]] std::optional<Datagram> receive_datagram();
   [[nodiscard]] std::optional<Event> poll_event();
   [[nodiscard]] bool has_events() const {
@@ -71,6 +73,7 @@ class ClientState {
   void discard_datagram(QueuedDatagram& datagram);
   void discard_datagrams(ConnectionKey connection);
   [[nodiscard]] Event pop_gap(std::map<ConnectionKey, GapAccumulator>::iterator pending);
+  [[nodiscard]] bool is_own_lease_change(const Event& event) const;
   [[nodiscard]] bool follows_datagrams(const Event& event) const;
   /// Queues each deferred LeaseChange at once.
   void release_lease_changes();
@@ -94,6 +97,9 @@ class ClientState {
   RingQueue<QueuedDatagram> datagrams_;
   std::uint64_t added_datagram_count_ = 0;
   RingQueue<DeferredEvent> deferred_events_;
+  /// The value of `added_datagram_count_` at each unpolled LeaseChange of a robot.
+  std::deque<std::uint64_t> lease_change_positions_;
+  std::size_t passed_lease_change_count_ = 0;  ///< Of those, by receive_datagram.
   RingQueue<Event> events_;
   std::vector<std::byte> received_payload_;
   std::vector<std::vector<std::byte>> free_payloads_;

@@ -33,6 +33,7 @@ Membership::Membership(std::vector<GatewayAddress> configured_gateways, FleetIde
     state_.directory.retire_keys(list_learned_keys());
     update_revocations();
   }
+  record_ended_revocations();
   // If they are wrong, only an endpoint with an authority can learn a correction.
   if (!fleet_.authorities.empty()) {
     state_.directory.retire_keys(std::exchange(state_.unsigned_state.pending_revocations, {}));
@@ -66,6 +67,8 @@ void Membership::merge_text(std::string_view saved_text) {
   for (const GatewayAddress& gateway : other_state.directory.get_verified_gateways()) {
     state_.directory.record_connection(gateway);
   }
+  state_.revocations.ended_revocations.insert(record.ended_revocations.begin(),
+                                              record.ended_revocations.end());
   for (const PublicKey& key : record.revoked_authorities) {
     state_.revocations.revoked_authorities.insert(key);
     revoked_authorities_.insert(key);
@@ -88,9 +91,6 @@ void Membership::record_authorities(SavedState& state) {
   RevocationRecord& record = state.revocations;
   if (state.list && fleet_.check_list(*state.list)) {
     record.add_authorities(fleet_, *state.list);
-  } else if (state.is_damaged && !record.authorities.empty()) {
-    // An authority whose line is damaged must not pass for a new one.
-    record.authorities.insert(fleet_.authorities.begin(), fleet_.authorities.end());
   }
   revoked_authorities_.insert(record.revoked_authorities.begin(), record.revoked_authorities.end());
 }
@@ -109,6 +109,17 @@ void Membership::inherit_revocations(SavedState other_state) {
       {std::move(keys), std::move(other_state.revocations),
        other_state.list && fleet_.check_list(*other_state.list),
        other_state.list ? other_state.list->id.version : unsigned_state.version});
+}
+
+void Membership::record_ended_revocations() {
+  for (const InheritedRevocations& revocations : inherited_revocations_) {
+    for (const PublicKey& key : revocations.keys) {
+      if (list_id_.version != 0 && state_.directory.has_member_key(key) &&
+          revocations.record.is_ended_by(*state_.list, key)) {
+        state_.revocations.ended_revocations.emplace(key, revocations.record.get_version(key));
+      }
+    }
+  }
 }
 
 bool Membership::needs_list(const wire::GatewayListId& list_id) const {
@@ -154,7 +165,7 @@ bool Membership::handle_list(const GatewayAddress& source, crypto::ByteView byte
     if (state_.directory.get_retired_keys().contains(gateway.public_key)) {
       notices_.push_back(
           {true, fmt::format("the gateway {} stays revoked until a list with a version above {} "
-                             "names it",
+                             "names it, or one that revokes the authority of that version",
                              gateway.address, state_.revocations.get_version(gateway.public_key))});
     }
   }
@@ -203,6 +214,7 @@ void Membership::adopt_list(SignedList list) {
   saved_text_ = {};
   record_authorities(state_);
   update_revocations();
+  record_ended_revocations();
   update_gateways();
   ++revision_;
   ++text_revision_;
@@ -281,11 +293,12 @@ bool Membership::has_inherited_revocation(const PublicKey& key) const {
 }
 
 bool Membership::is_in_force(const InheritedRevocations& revocations, const PublicKey& key) const {
-  if (!revocations.keys.contains(key)) {
+  if (!revocations.keys.contains(key) ||
+      state_.revocations.ended_revocations.contains({key, revocations.record.get_version(key)})) {
     return false;
   }
   if (list_id_.version != 0) {
-    return !revocations.record.is_ended_by(*state_.list, key);
+    return true;
   }
   // The list in use is not of this fleet's authorities. A version of 0 is that of a damaged file.
   return !state_.directory.has_member_key(key) || revocations.is_accepted ||

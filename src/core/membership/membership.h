@@ -97,9 +97,12 @@ class Membership {
   [[nodiscard]] wire::GatewayListId get_accepted_list_id(
       const std::optional<SignedList>& list) const;
   [[nodiscard]] Result<void> check_list(const SignedList& list) const;
-  /// Adds the fleet's authorities to the record of `state`, unless its list predates them.
+  /// Adds the fleet's authorities to the record of `state`, if they accept its list.
   void record_authorities(SavedState& state);
   void inherit_revocations(SavedState other_state);
+  /// Remembers the inherited revocations that the list in use ends, for a later list that omits the
+  /// key.
+  void record_ended_revocations();
   /// Returns true if `revocations` retires `key` despite the list in use.
   [[nodiscard]] bool is_in_force(const InheritedRevocations& revocations,
                                  const PublicKey& key) const;

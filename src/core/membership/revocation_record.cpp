@@ -22,8 +22,7 @@ void RevocationRecord::add_authorities(const FleetIdentity& fleet, const SignedL
 
 bool RevocationRecord::is_superseded_by(const SignedList& list) const {
   const auto& key = list.content.revoked_authority;
-  return (!authorities.empty() && !authorities.contains(list.signer)) ||
-         (key && authorities.contains(*key) && !revoked_authorities.contains(*key));
+  return key && authorities.contains(*key) && !revoked_authorities.contains(*key);
 }
 
 bool RevocationRecord::is_ended_by(const SignedList& list, const PublicKey& key) const {

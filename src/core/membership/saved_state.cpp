@@ -45,6 +45,8 @@ void parse_state_line(std::string_view line, SavedState& state) {
     state.unsigned_state.pending_revocations.push_back(*key);
   } else if (keyword == "revocation" && key) {
     state.revocations.raise_version(*key, read_version(remaining_text));
+  } else if (keyword == "reinstated" && key) {
+    state.revocations.ended_revocations.emplace(*key, read_version(remaining_text));
   } else if (keyword == "authority" && key) {
     state.revocations.authorities.insert(*key);
   } else if (keyword == "revoked-authority" && key) {
@@ -121,6 +123,9 @@ std::string format_saved_state(const SavedState& state) {
   std::string text = fmt::format("version {}\n{}", state.list->id.version, revoked_authorities);
   for (const auto& [key, version] : record.versions) {
     text += fmt::format("revocation {} {}\n", to_string(key), version);
+  }
+  for (const auto& [key, version] : record.ended_revocations) {
+    text += fmt::format("reinstated {} {}\n", to_string(key), version);
   }
   text += format_key_lines("authority", record.authorities) + state.directory.format_text() +
           revoked_authorities + format_key_lines("configured", state.configured_keys);

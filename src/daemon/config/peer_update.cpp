@@ -63,7 +63,7 @@ class PeerUpdater {
       for (const TextLine& line : text_lines) {
         lines.push_back({&file, kind, line, parse_peer_line(line.text, kind)});
       }
-      if (!lines.empty() && may_lack_role(lines.back())) {
+      if (!lines.empty() && may_lack_role(lines.back(), *file.text)) {
         lines.back().may_lack_role = true;
         lines.back().peer = make_error(
             "the last line may end before its role; if it is complete, add a line break");
@@ -111,15 +111,22 @@ class PeerUpdater {
     return previous != previous_by_key_.end() && *previous->second == peer;
   }
 
-  /// Returns true if `last`, the last line of its file, may be the start of an observer's entry. An
+  /// Returns true if `last`, the last line of `text`, may be the start of an observer's entry. An
   /// entry without a role and without a line break is otherwise valid.
-  [[nodiscard]] bool may_lack_role(const PeerLine& last) const {
-    const std::string_view text = get_unterminated_text(*last.file->text);
-    const auto is_observer = [](const Peer* peer) { return peer->role == PeerRole::observer; };
-    return last.peer && last.peer->role == PeerRole::operator_station &&
-           !split_content_lines(text).empty() && text.find('#') == std::string_view::npos &&
-           (text.ends_with(' ') || text.ends_with('\t') ||
-            std::ranges::any_of(find_previous_peers(last), is_observer));
+  [[nodiscard]] bool may_lack_role(const PeerLine& last, std::string_view text) const {
+    const std::string_view last_text = get_unterminated_text(text);
+    if (!last.peer || last.peer->role != PeerRole::operator_station || is_unchanged(*last.peer) ||
+        split_content_lines(last_text).empty() || last_text.find('#') != std::string_view::npos) {
+      return false;
+    }
+    // A generator that writes an empty role ends the lines of all drivers with a space.
+    const auto ends_alone_with = [&](char separator) {
+      return text.ends_with(separator) &&
+             text.find(fmt::format("={}\n", separator)) == std::string_view::npos &&
+             text.find(fmt::format("={}\r", separator)) == std::string_view::npos;
+    };
+    return ends_alone_with(' ') || ends_alone_with('\t') ||
+           std::ranges::count(find_previous_peers(last), PeerRole::observer, &Peer::role) > 0;
   }
 
   [[nodiscard]] std::size_t count_previous_peers(PeerFileKind kind) const {

@@ -93,13 +93,12 @@ Result<void> AppendFile::finish_file(std::span<const std::byte> trailer, bool is
 }
 
 Result<std::vector<std::byte>> AppendFile::read_if_unlinked() {
-  struct stat status {};
-  if (::fstat(file_.get(), &status) != 0 || status.st_nlink > 0) {
+  if (!is_unlinked()) {
     return {};
   }
   set_direct_io(false);
-  std::vector<std::byte> content(static_cast<std::size_t>(status.st_size));
-  if (::pread(file_.get(), content.data(), content.size(), 0) != status.st_size) {
+  std::vector<std::byte> content(static_cast<std::size_t>(read_version().first));
+  if (::pread(file_.get(), content.data(), content.size(), 0) != std::ssize(content)) {
     return io::make_system_error("cannot read " + path_.string());
   }
   return content;
@@ -114,6 +113,14 @@ Result<void> AppendFile::restore_if_unlinked() {
       return replace_file_durably(path_, content);
     });
   });
+}
+
+Result<void> AppendFile::restore_over_older_copy() {
+  // A copy from before finish_file has whole blocks, and one from after it the same size.
+  std::error_code error;
+  const std::uintmax_t size = file_size(path_, error);
+  return !error && std::cmp_not_equal(size, read_version().first) ? restore_if_unlinked()
+                                                                  : Result<void>{};
 }
 
 Result<void> AppendFile::release_if_unlinked() {
@@ -133,6 +140,11 @@ Result<void> AppendFile::release_if_unlinked() {
 }
 
 bool AppendFile::has_path() const { return is_at_path(file_, path_); }
+
+bool AppendFile::is_unlinked() const {
+  struct stat status {};
+  return ::fstat(file_.get(), &status) == 0 && status.st_nlink == 0;
+}
 
 bool AppendFile::is_overwritten() const { return read_version() != written_version_; }
 

@@ -45,11 +45,15 @@ class AppendFile {
   /// Writes the content to the path again if the file has no name any more. A move to another disk
   /// or a restored backup leaves a copy there that lacks the latest appends. No append may follow.
   [[nodiscard]] Result<void> restore_if_unlinked();
+  /// Like restore_if_unlinked, but only if a file of another size has the path. No append may
+  /// follow.
+  [[nodiscard]] Result<void> restore_over_older_copy();
   /// Moves the content to memory if the file has no name any more, which frees its disk space.
   [[nodiscard]] Result<void> release_if_unlinked();
 
   /// Returns false once the file was renamed, replaced or deleted.
   [[nodiscard]] bool has_path() const;
+  [[nodiscard]] bool is_unlinked() const;
   /// Returns true if another process has written or truncated the file since the latest append.
   [[nodiscard]] bool is_overwritten() const;
   [[nodiscard]] std::uint64_t get_content_size() const { return content_size_; }

@@ -21,15 +21,15 @@ constexpr std::size_t kMaxFileSize = std::size_t{256} << 20U;
 /// Holds the trailer, the padding and the end of the last frame.
 constexpr std::size_t kTailSize = 2 * AppendFile::kBlockSize;
 
-/// Bytes past the end of the file are zeros, because a writer may have just removed its padding.
-Result<void> read_at_offset(const std::filesystem::path& path, std::span<std::byte> bytes,
-                            std::size_t offset) {
+/// Returns how many of `bytes` the file has, and leaves the others unchanged.
+Result<std::size_t> read_at_offset(const std::filesystem::path& path, std::span<std::byte> bytes,
+                                   std::size_t offset) {
   std::ifstream stream{path, std::ios::binary};
   stream.seekg(static_cast<std::streamoff>(offset));
   if (!stream.read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes)) && !stream.eof()) {
     return io::make_system_error("cannot read the segment");
   }
-  return {};
+  return static_cast<std::size_t>(stream.gcount());
 }
 
 /// Returns the offset of the first intact frame from `offset` on, or the size of `segment`.
@@ -74,7 +74,7 @@ Result<void> read_header_and_tail(SegmentFile& file, const Result<std::uint64_t>
   std::vector<std::byte> bytes(std::min(file.size, kTailSize));
   const std::size_t tail_offset = file.size - bytes.size();
   return read_at_offset(file.path, bytes, 0)
-      .and_then([&] { return parse_segment_header(bytes); })
+      .and_then([&](std::size_t /*size*/) { return parse_segment_header(bytes); })
       .and_then([&](const std::optional<SegmentHeader>& header) {
         file.header = header;
         file.is_original = header && file_identity && *file_identity == header->file_identity;
@@ -88,7 +88,9 @@ Result<void> read_header_and_tail(SegmentFile& file, const Result<std::uint64_t>
         }
         return read_at_offset(file.path, bytes, tail_offset);
       })
-      .map([&] {
+      .map([&](std::size_t size) {
+        // A writer may have just removed its padding.
+        std::ranges::fill(std::span{bytes}.subspan(size), std::byte{0});
         if (file.header) {
           SegmentTail tail = parse_segment_tail(*file.header, bytes);
           if (!file.is_original && file.header->version >= kTrailerVersion &&
@@ -186,8 +188,14 @@ Result<std::vector<std::byte>> read_segment_bytes(const SegmentFile& file, std::
   const bool is_padded = file.header && file.header->version >= kTrailerVersion;
   std::vector<std::byte> segment(
       std::min(max_size, file.size + (is_padded ? AppendFile::kBlockSize : 0)));
-  return read_at_offset(file.path, std::span{segment}.first(std::min(max_size, file.size)), 0)
-      .map([&] { return std::move(segment); });
+  const auto content = std::span{segment}.first(std::min(max_size, file.size));
+  return read_at_offset(file.path, content, 0)
+      .and_then([&](std::size_t size) -> Result<std::vector<std::byte>> {
+        if (size < content.size()) {
+          return make_error(ErrorCode::not_found, "the file has shrunk while it was read");
+        }
+        return std::move(segment);
+      });
 }
 
 Result<SegmentDamage> read_segment(const SegmentFile& file, const CommitVisitor& visitor) {
@@ -195,10 +203,7 @@ Result<SegmentDamage> read_segment(const SegmentFile& file, const CommitVisitor&
       .and_then([&](const std::vector<std::byte>& segment) {
         return parse_segment(segment, visitor, file.compute_payload_checksum);
       })
-      .and_then([&](SegmentDamage damage) -> Result<SegmentDamage> {
-        if (file.header && damage.end_offset + damage.torn_size < file.size) {
-          return make_error(ErrorCode::not_found, "the file has shrunk while it was read");
-        }
+      .map([&](SegmentDamage damage) {
         // Its writer has synced every frame, so no crash explains a torn one.
         if (const std::size_t end_offset = file.size + file.trailing_zero_count;
             file.end == SegmentEnd::finished && damage.end_offset < end_offset) {

@@ -42,6 +42,7 @@ Result<void> SegmentWriter::commit_batch(WallTime time, const LogBatch& batch) {
   if (count_records(batch) == 0 && !needs_commit()) {
     return {};
   }
+  protect_previous_file();
   if (segment_ && needs_rotation()) {
     // Without a durable trailer, its open connections would seem to have ended in a crash.
     segment_->needs_durable_trailer = true;
@@ -126,7 +127,14 @@ void SegmentWriter::record_start(WallTime time) {
   }
 }
 
+void SegmentWriter::protect_previous_file() {
+  if (previous_file_ && previous_file_->is_unlinked() && lock_directory()) {
+    (void)previous_file_->restore_over_older_copy();  // The next call repeats a failed write.
+  }
+}
+
 void SegmentWriter::retry_writes() {
+  protect_previous_file();
   if (config_.run) {
     config_.run->save_state();
   }
@@ -195,7 +203,8 @@ void SegmentWriter::finish_segments() {
                               file.restore_if_unlinked())) {
       return false;
     }
-    previous_file_ = file.has_path() ? std::optional{std::move(file)} : std::nullopt;
+    previous_file_ =
+        file.has_path() || file.is_unlinked() ? std::optional{std::move(file)} : std::nullopt;
     return true;
   });
 }

@@ -70,6 +70,7 @@ class SegmentWriter {
   /// Moves the current segment to `unfinished_segments_`.
   void end_segment();
   void finish_segments();
+  void protect_previous_file();
   [[nodiscard]] Result<void> lock_directory() const;
   void apply_retention();
   [[nodiscard]] Result<void> commit_to_open_segment(WallTime time, const LogBatch& batch);
@@ -100,7 +101,8 @@ class SegmentWriter {
   std::optional<Segment> segment_;
   /// They lack their trailer or their name. Each start of a segment and the exit try again.
   std::list<Segment> unfinished_segments_;
-  /// The latest finished segment. A move to another disk may have copied it before its last commit.
+  /// The latest finished segment. A move to another disk or a backup may have copied it before its
+  /// last commit.
   std::optional<AppendFile> previous_file_;
   std::vector<std::byte> unwritten_bytes_;
 };
