@@ -177,18 +177,21 @@ class GapAccountant {
              session->holding_spans.front().begin < datagram.offer_time + kMaxPreemptionDuration));
   }
 
-  /// Returns true if the takeover of the command `datagram` began with a previous process of the
-  /// robot, and the next one has obeyed nobody yet. That cannot know what its predecessor has
-  /// received, so one Gap stands for all such commands.
+  /// Returns true if the takeover of the command `datagram` may have begun with a previous process
+  /// of the robot, and the next one has obeyed nobody yet. That cannot know what its predecessor
+  /// has received, so one Gap stands for all such commands.
   [[nodiscard]] bool is_lost_in_restart(history::ProcessId sender,
                                         const TakeoverHistory::Datagram& datagram) const {
-    const auto* const session = history_.find_session(sender, datagram.offer_time);
     const history::ProcessId robot = lifecycle_.find_incarnation(
         history::ProcessRole::robot, history_.robot, datagram.offer_time);
-    if (session == nullptr || robot.incarnation == 0 ||
-        session->start_time >=
-            lifecycle_.get_lifetime({robot.role, robot.index, robot.incarnation - 1})
-                .get_end_time()) {
+    if (sender.role != history::ProcessRole::operator_station || robot.incarnation == 0) {
+      return false;
+    }
+    const auto connection = history_.gateway_connections.lower_bound(
+        lifecycle_.get_lifetime({robot.role, robot.index, robot.incarnation - 1}).get_end_time());
+    const auto* const session = history_.find_session(sender, datagram.offer_time);
+    if (session != nullptr && connection != history_.gateway_connections.end() &&
+        session->start_time > connection->first + kMaxPreemptionDuration) {
       return false;
     }
     const auto first_command = std::ranges::find_if(history_.deliveries, [&](const auto& delivery) {

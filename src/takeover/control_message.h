@@ -163,7 +163,7 @@ constexpr wire::EnumRange<LeaseAction> get_enum_range(LeaseAction /*value*/) {
 /// forwards it also to a robot that may not learn the IDs.
 struct CommandSummary {
   std::uint64_t lease_id_digest = 0;
-  std::uint64_t instance_digest = 0;  ///< Of the instance that the takeover has first requested.
+  std::uint64_t instance_digest = 0;  ///< Of the instance for which the first command was meant.
   Milliseconds remaining_lifetime{};  ///< Until the latest deadline of its commands.
   bool is_closure = false;            ///< No further command follows. The robot confirms that.
   wire::UnknownFields unknown_fields;
@@ -250,11 +250,13 @@ struct LeaseProgress {
   std::uint32_t term = 0;
   std::uint64_t lease_id_digest = 0;
   std::vector<SubstreamProgress> progress;
+  /// The lease is of the previous process, and no request has said which commands that one has had.
+  bool has_unknown_start = false;
   wire::UnknownFields unknown_fields;
 
-  using Fields = wire::FieldList<wire::Field<1, &LeaseProgress::term>,
-                                 wire::Field<2, &LeaseProgress::lease_id_digest>,
-                                 wire::Field<3, &LeaseProgress::progress>>;
+  using Fields = wire::FieldList<
+      wire::Field<1, &LeaseProgress::term>, wire::Field<2, &LeaseProgress::lease_id_digest>,
+      wire::Field<3, &LeaseProgress::progress>, wire::Field<4, &LeaseProgress::has_unknown_start>>;
 };
 
 /// A robot's answer to every LeaseRequest. It also starts each connection of a leased or observed

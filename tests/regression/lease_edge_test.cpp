@@ -48,6 +48,7 @@ TEST(LeaseEdgeTest, CommandsBeforePreemptionHaveGaps) {
   const Report report = simulate_parts({kObservedFleet, R"(
 [[operator]]
 name = "driver"
+observe = true
 delay_ms = 10
 [[operator]]
 name = "supervisor"
@@ -56,6 +57,18 @@ start_s = 2
 delay_ms = 10)",
                                         write_outage("driver", 1.9, 2.6)});
   EXPECT_EQ(report.get_value("/takeovers/grants"), 4);
+}
+
+TEST(LeaseEdgeTest, CommandsOfSupervisorThatWaitsAcrossRestartOfRobotHaveGaps) {
+  const Report report = simulate_parts({R"(duration_s = 16
+path = [{name = "lte", delay_ms = 10}]
+traffic = [{direction = "down", peer = "operator", rate_pps = 200, size_bytes = 100}]
+operator = [{name = "first", supervisor = true, delay_ms = 5},
+            {name = "near", supervisor = true, start_s = 1, timeout_s = 60, delay_ms = 5},
+            {name = "far", supervisor = true, start_s = 1, timeout_s = 60, delay_ms = 30}]
+event = [{at_s = 2, until_s = 2.5, robots = [0, 1], action = "kill"},
+         {at_s = 7, operator = "first", action = "drain"}])"});
+  EXPECT_GE(report.get_number("/takeovers/grants"), 2);
 }
 
 // Report also fails a test if a gateway's datagram arrives in another epoch than its outcome names.

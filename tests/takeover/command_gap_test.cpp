@@ -142,6 +142,25 @@ TEST_F(CommandGapTest, EachCommandOfPreemptedLeaseIsInOneGap) {
   EXPECT_EQ(host.deliveries.size(), 1);
 }
 
+TEST_F(CommandGapTest, CountsOfHeldLeaseNeedItsId) {
+  const EncodedMessage first_command = send_command();
+  (void)send_command();
+  receive_message(first_command);
+  now += 1s;
+  receive_closure("alice", kHolderLeaseId, 2);
+  EXPECT_EQ(count_gap_datagrams(), 0);
+}
+
+TEST_F(CommandGapTest, CommandsOfPreviousProcessAreNoGapIfFirstRequestIsLate) {
+  receive_message(send_command());
+  stream.record_batch(now, RouteId{}, {.channel = 2}, 100);
+  server.handle_tick(now += 1s);
+  LeaseRequest renewal{.lease_id = kHolderLeaseId, .action = LeaseAction::renew, .name = "alice"};
+  renewal.state.progress = stream.collect_progress(now);
+  receive_message(encode_control_message(renewal));
+  EXPECT_EQ(count_gap_datagrams(), 0);
+}
+
 TEST_F(CommandGapTest, ClosureCountsAllSubstreamsOfSupervisorThatNeverGotLease) {
   for (std::uint16_t subchannel = 0; subchannel < 200; ++subchannel) {
     stream.record_batch(now, RouteId{}, {.subchannel = subchannel}, 1);

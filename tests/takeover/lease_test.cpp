@@ -398,7 +398,7 @@ TEST_F(LeaseClientTest, RepeatsReleaseUntilRobotConfirms) {
 TEST_F(LeaseClientTest, StatusFromBeforeAcquisitionConfirmsNoRelease) {
   LeaseStatus status = kHeldByBob;
   status.closed_lease_digest = 0;
-  client.start_acquiring(InstanceId{1});
+  client.start_acquiring();
   client.release_lease(kStart, kStart);
   client.handle_status(kStart, kStart, status);
   EXPECT_FALSE(client.is_finished());

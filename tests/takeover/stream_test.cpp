@@ -338,6 +338,28 @@ TEST(RobotStreamTest, FollowsInstanceAndTerm) {
   EXPECT_THAT(output, ElementsAre("0", "command 7", "gap 1", "command 1"));
 }
 
+TEST(RobotStreamTest, LeaseKeepsItsGapsAcrossRestartOfRobot) {
+  std::uint64_t gap_count = 0;
+  RobotStream stream{"r1", [](Direction /*direction*/, const Delivery& /*delivery*/) {},
+                     [&](Direction /*direction*/, std::uint64_t count,
+                         std::uint64_t /*miss_count*/) { gap_count += count; }};
+  const auto receive_status = [&](InstanceId instance, const LeaseProgress& lease) {
+    stream.handle_status(kStart,
+                         {.identity = {instance},
+                          .term = lease.term,
+                          .lease_progress = {lease},
+                          .closed_lease_digest = 0},
+                         {}, ~ChannelSet{});
+  };
+  receive_status(InstanceId{5}, {3, 77, {{get_substream_id(1), 100}}});
+  receive_status(InstanceId{6}, {0, 77, {}, true});
+  receive_status(InstanceId{6}, {0, 77, {{get_substream_id(1), 104}}});
+  EXPECT_EQ(gap_count, 4);
+  receive_status(InstanceId{7}, {0, 88, {}, true});
+  receive_status(InstanceId{7}, {0, 88, {{get_substream_id(1), 200}}});
+  EXPECT_EQ(gap_count, 4);
+}
+
 TEST_F(StreamTest, RandomRoutesAndLossesDeliverExactlyWhatArrivesInOrder) {
   std::mt19937 random{1};
   std::multimap<TimePoint, Datagram> arrivals;

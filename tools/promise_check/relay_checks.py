@@ -70,8 +70,15 @@ def group_losses(history: History) -> dict[tuple[str, str], list[Loss]]:
     return losses
 
 
+def is_unobserved(history: History, loss: Loss) -> bool:
+    """Return whether the receiver has started to observe between the two deliveries."""
+    return any(history.get_offer_time(loss.previous) <= request.call_end_time
+               and request.start_time <= loss.successor.time for request
+               in history.requests[loss.successor.node, "observe", loss.successor.robot])
+
+
 def is_interrupted(history: History, loss: Loss) -> bool:
-    """Return whether a reset or a restart can have replaced the gap."""
+    """Return whether a reset, a restart or a new observation can have replaced the gap."""
     previous, successor = loss.previous, loss.successor
     start_time = history.get_offer_time(previous)
     if (history.find_exit(successor.node, start_time).time <= successor.time
@@ -81,7 +88,7 @@ def is_interrupted(history: History, loss: Loss) -> bool:
             and history.find_exit(successor.sender, start_time).time <= successor.time):
         return True
     if is_operator(successor.node):
-        return history.has_reset(previous, successor)
+        return history.has_reset(previous, successor) or is_unobserved(history, loss)
     return any(event.node == successor.node and event.kind == "reset"
                and previous.epoch <= event.epoch < successor.epoch and not event.is_planned_move
                for event in history.events)

@@ -34,7 +34,7 @@ void CommandLedger::Account::record_progress(SubstreamId id, std::uint64_t expir
 }
 
 void CommandLedger::Account::expire_commands(TimePoint now) {
-  if (deadline.value_or(kNever) > now) {
+  if (deadline.value_or(kNever) > now || has_unknown_start) {
     return;
   }
   deadline.reset();
@@ -46,7 +46,7 @@ void CommandLedger::Account::expire_commands(TimePoint now) {
 }
 
 LeaseProgress CommandLedger::Account::collect_progress() {
-  LeaseProgress result{term.value_or(0), lease_id_digest};
+  LeaseProgress result{term.value_or(0), lease_id_digest, {}, has_unknown_start};
   visit_in_turn(substreams, substream_cursor, [&](SubstreamId /*id*/, const auto& entry) {
     result.progress.push_back(entry);
     return result.progress.size() < kMaxProgressCount;
@@ -94,14 +94,19 @@ void CommandLedger::insert_command(TimePoint now, const Command& command, Delive
 
 void CommandLedger::handle_request(TimePoint now, const LeaseRequest& request) {
   const std::optional<CommandSummary>& summary = request.state.summary;
-  // Only a supervisor sends commands without a lease, and this process would have seen them.
-  if (summary && request.is_supervisor && request.command_count > 0 &&
-      summary->instance_digest == instance_digest_) {
+  // Only a supervisor sends commands without a lease.
+  if (summary && request.is_supervisor && request.command_count > 0) {
     Account& account = find_or_add_account(summary->lease_id_digest);
+    if (!account.term && account.substreams.empty() &&
+        summary->instance_digest != instance_digest_) {
+      account.stream.reset_stream({});  // The previous process may have delivered them.
+    }
     account.operator_name = account.operator_name.empty() ? request.name : account.operator_name;
   }
   Account* const account = find_own_account(request);
-  if (account == nullptr) {
+  // Any key with the holder's name knows the digest, and must not make gaps of future commands.
+  if (account == nullptr ||
+      (account == latest_ && is_renewable_ && request.lease_id != account->lease_id)) {
     return;
   }
   account->update_time = now;
@@ -148,10 +153,9 @@ std::uint64_t CommandLedger::confirm_closure(TimePoint now, const LeaseRequest& 
 std::vector<LeaseProgress> CommandLedger::collect_progress(TimePoint now) {
   std::vector<LeaseProgress> leases;
   const auto is_recent = [now](const Account& account) {
-    return now < account.update_time + kProgressRetention && !account.substreams.empty() &&
-           !account.has_unknown_start;
+    return now < account.update_time + kProgressRetention && !account.substreams.empty();
   };
-  if ((is_renewable_ && !latest_->has_unknown_start) || is_recent(*latest_)) {
+  if (is_renewable_ || is_recent(*latest_)) {
     leases.push_back(latest_->collect_progress());
   }
   std::size_t entry_count = 0;

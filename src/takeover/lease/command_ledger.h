@@ -65,8 +65,7 @@ class CommandLedger {
     std::uint64_t command_count = 0;    ///< The sum of the ends of `substreams`.
     std::optional<TimePoint> deadline;  ///< The latest one, while any command is unexpired.
     TimePoint update_time = TimePoint::min();
-    /// It is inherited, and no request has said which commands preceded this process.
-    bool has_unknown_start = false;
+    bool has_unknown_start = false;      ///< See LeaseProgress.
     bool is_restart_unreported = false;  ///< See report_restart.
   };
 

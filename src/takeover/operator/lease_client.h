@@ -22,11 +22,12 @@ class LeaseClient {
         timeout_(acquire_deadline),
         failure_(failure) {}
 
-  void start_acquiring(InstanceId instance) {
+  void start_acquiring() {
     phase_ = Phase::acquiring;
-    instance_digest_ = get_instance_digest(instance);
     awaits_closure_ = true;
   }
+  /// Notes the robot's process for which the first command is meant.
+  void start_commands(InstanceId instance) { instance_digest_ = get_instance_digest(instance); }
   /// Applies the robot's `status`, which it sent at or after `send_time`.
   void handle_status(TimePoint now, TimePoint send_time, const LeaseStatus& status);
   /// `blocking_reason` explains a lease that has not been acquired by the acquire deadline.

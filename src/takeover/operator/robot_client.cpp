@@ -610,7 +610,7 @@ void RobotClient::update_access(bool is_forced) {
   if (const TimePoint lookup_end = locator_.get_lookup_end(); now < lookup_end) {
     context_.timeout = std::min(context_.timeout, lookup_end);
   } else if (events_.is_reachable() && check_route(now).empty()) {
-    takeover->lease.start_acquiring(selector_.get_selected_instance().value_or(InstanceId{}));
+    takeover->lease.start_acquiring();
     route_.start_takeover();
     locator_.skip_silent_links();
     send_requests();
@@ -645,6 +645,9 @@ SendResult RobotClient::send_commands(Batch batch, const SendOptions& options) {
     if (is_preempting && link.has_queued_datagrams() &&
         ordered_subchannels_.insert(copy_options.subchannel).second) {
       send_request(link, copy_options);
+    }
+    if (!takeover->commands.has_commands()) {
+      takeover->lease.start_commands(selector_.get_selected_instance().value_or(InstanceId{}));
     }
     result = takeover->commands.send_commands(link, batch, options);
     if (result) {

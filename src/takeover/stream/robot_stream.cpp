@@ -25,13 +25,7 @@ void RobotStream::handle_status(TimePoint now, const LeaseStatus& status,
                                 const ChannelSet& expected_command_channels, bool is_holder) {
   if (const StreamId id = get_stream_id(robot_name_, status.identity.instance);
       std::exchange(id_, id) != id) {
-    uplink_.reset_stream({});
-    for (auto& [command_term, commands] : commands_) {
-      commands.reset_stream({});
-    }
-    commands_.clear();
-    arrival_term_ = subscription_term_ = 0;
-    command_channels_.reset();
+    start_instance(status);
   }
   uplink_.handle_progress(now, status.progress, expected_channels, is_holder);
   const std::uint64_t command_term = std::uint64_t{status.term} + 1;
@@ -47,11 +41,33 @@ void RobotStream::handle_status(TimePoint now, const LeaseStatus& status,
         .handle_progress(now, status.command_progress, command_channels_);
   }
   for (const LeaseProgress& lease : status.lease_progress) {
-    if (std::ranges::count(excluded_digests_, lease.lease_id_digest) == 0) {
-      find_or_add_commands(now, std::uint64_t{lease.term} + 1)
-          .handle_progress(now, lease.progress, command_channels_);
+    if (std::ranges::count(excluded_digests_, lease.lease_id_digest) > 0) {
+      continue;
+    }
+    LeaseCommands& commands = find_or_add_commands(now, std::uint64_t{lease.term} + 1);
+    commands.lease_id_digest = lease.lease_id_digest;
+    if (!lease.has_unknown_start) {
+      commands.handle_progress(now, lease.progress, command_channels_);
     }
   }
+}
+
+/// A lease that outlasts the robot's process keeps its indices, and so its gaps.
+void RobotStream::start_instance(const LeaseStatus& status) {
+  uplink_.reset_stream({});
+  for (auto previous = std::exchange(commands_, {}); !previous.empty();) {
+    auto node = previous.extract(previous.begin());
+    const auto lease = std::ranges::find(status.lease_progress, node.mapped().lease_id_digest,
+                                         &LeaseProgress::lease_id_digest);
+    if (lease != status.lease_progress.end()) {
+      node.key() = std::uint64_t{lease->term} + 1;
+      commands_.insert(std::move(node));
+    } else {
+      node.mapped().reset_stream({});
+    }
+  }
+  arrival_term_ = subscription_term_ = 0;
+  command_channels_.reset();
 }
 
 void RobotStream::unsubscribe_channels(Direction direction, const ChannelSet& channels) {
@@ -105,7 +121,8 @@ TimePoint RobotStream::get_next_timeout() const {
                   entry != commands_.end() ? entry->second.get_next_timeout() : kNever);
 }
 
-StreamReceiver& RobotStream::find_or_add_commands(TimePoint now, std::uint64_t command_term) {
+RobotStream::LeaseCommands& RobotStream::find_or_add_commands(TimePoint now,
+                                                              std::uint64_t command_term) {
   if (const auto entry = commands_.find(command_term); entry != commands_.end()) {
     entry->second.update_time = now;
     return entry->second;

@@ -40,10 +40,12 @@ class RobotStream {
     using StreamReceiver::StreamReceiver;
 
     TimePoint update_time;
+    std::uint64_t lease_id_digest = 0;  ///< 0 until a status has listed the lease.
   };
 
+  void start_instance(const LeaseStatus& status);
   /// `command_term` is as in RelayedDatagram.
-  [[nodiscard]] StreamReceiver& find_or_add_commands(TimePoint now, std::uint64_t command_term);
+  [[nodiscard]] LeaseCommands& find_or_add_commands(TimePoint now, std::uint64_t command_term);
 
   std::string robot_name_;
   DeliveryHandler handle_delivery_;
