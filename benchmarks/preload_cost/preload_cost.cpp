@@ -80,7 +80,9 @@ void measure_cases() {
     std::array<std::byte, kPayloadSize> payload{};
   } datagram;
   datagram.header.clock_id = io::read_clock_id();
-  datagram.header.deadline_ns = INT64_MAX;
+  constexpr std::chrono::microseconds kLifetime = std::chrono::hours{1};
+  datagram.header.remaining_us = kLifetime.count();
+  datagram.header.deadline_ns = (io::read_host_time() + kLifetime).time_since_epoch().count();
   datagram.header.receipt_port = ntohs(sender.address.sin_port);
   const auto make_sender = [&](const auto& data) {
     return [&] {
