@@ -37,4 +37,5 @@ return late data, invented data, nothing while the program's timers stand still,
 ## Cost
 
 A dead-man timer in a loop with a blocking socket can fire up to 100 ms later, once per expired report. `poll` inspects every UDP socket again, since
-skipping those with headerless traffic reported expired datagrams; preloaded-library.md measured that at about 1.4 µs per call. `--port` avoids it.
+skipping those with headerless traffic reported expired datagrams; in three alternating runs of `benchmarks/preload_cost` on a busy host,
+`poll` and `read` of such a socket took 5.4 to 5.7 µs, against 2.5 to 3.5 µs before. The other cases stayed within the runs' spread. `--port` avoids it.

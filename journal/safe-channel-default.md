@@ -38,4 +38,6 @@ serving plain sockets.
 - A wrapped program has one more descriptor per UDP socket: at most 128, and 16 for sockets without a fixed port.
 - Under `exec`, a channel without the key now gives `delivered` instead of `forwarded`, and opens the receipt port.
 - The daemon's view of a local socket is up to 2 ms old (longer without `udp_diag`). A plain program that takes over a wrapped one's port within that time can get a header.
+  On a channel without the key, a wrapped program that has just started can likewise get one plain datagram.
+- A program under `exec` that receives by its own system calls now gets headers on a channel without the key. It needs `false`, or no `exec`.
 - A wrapped program that passes its socket to one that cannot be wrapped keeps it announced. `exec` warns of such a child, and the daemon of the missing receipts.

@@ -21,6 +21,6 @@ The daemon learns of a discard only when the application resumes, and by then th
 | **A conditional gap for each unanswered datagram, before the reset** | Chosen. The library knows which ones it has discarded. The type is new, so other readers ignore it |
 
 An application that handles the header itself knows its discards, and gets no notice after the reset. A notice can still follow it if over 64
-datagrams are unanswered, or if the socket is full: more conditional gaps could displace the reset itself.
+datagrams are unanswered, or if the socket is full: more conditional gaps could displace the reset itself. `NoNoticeFollowsResetAfterManyUnansweredDatagrams` is expected to fail.
 Tests: `ResetFollowsConditionalGapAtOnceAndNoNoticeFollowsIt`, `ConditionalGapBecomesNoticeOnlyForDiscardedDatagram` and
 `test_gap_notices_of_discarded_datagrams_precede_reset`.

@@ -2,6 +2,7 @@
 
 #include "base/random_source.h"
 #include "daemon/channel_fixture.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -237,6 +238,25 @@ TEST_F(ReceiptTest, ResetFollowsConditionalGapAtOnceAndNoNoticeFollowsIt) {
     EXPECT_THAT(read_texts(), IsEmpty());
     EXPECT_THAT(dispositions, ElementsAre(pause == 0s ? dropped : unknown));
   }
+}
+
+TEST_F(ReceiptTest, NoNoticeFollowsResetAfterManyUnansweredDatagrams) {
+  config.has_header = true;
+  get_application().is_announced = true;
+  get_application().buffer_size = 2 << 20;
+  open_channel();
+  for (int count = 0; count < 100; ++count) {
+    write_datagram("expires");
+  }
+  get_ports().handle_event({.detail = Reset{}}, "r0");
+  run_for(lifetime + 1ms);
+  for (int count = 0; count < 100; ++count) {
+    send_receipt(get_application().read_datagram().value(), ReceiptType::expired);
+  }
+  ASSERT_THAT(read_texts(), testing::Not(IsEmpty()));
+  run_for(11ms);
+  expect_known_issue("A gap notice can follow its connection's reset", read_texts().empty(),
+                     "the gaps beyond the conditional ones follow it");
 }
 
 TEST_F(ReceiptTest, ReportThatLaterReceiptHasOvertakenCausesNotice) {

@@ -1,5 +1,7 @@
 #include "daemon/channels/socket_inspector.h"
 
+#include <filesystem>
+
 #include <fmt/format.h>
 
 #include "daemon/support.h"
@@ -45,6 +47,9 @@ TEST_P(SocketInspectorTest, ReportsQueueAndDropsOfEveryKindOfBinding) {
     }
     const SocketSample full = find_socket(sender, destination).value();
     EXPECT_EQ(full.cookie, empty.cookie);
+    EXPECT_EQ(
+        std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(receiver.get_descriptor())),
+        "socket:[" + std::to_string(full.inode) + "]");
     EXPECT_NEAR(full.queue_size, 32'000, 2000);
     EXPECT_GE(full.drop_count, 20);
   }
