@@ -121,6 +121,19 @@ def test_planned_move_ends_no_connection_of_an_operator(history):
     assert count_violations(relay_checks.check_operator_event_order, mutated) > 0
 
 
+@pytest.mark.parametrize("has_call, reset_flags, is_valid", [
+    (True, [True], True), (False, [True], False), (True, [False], False), (True, [], False)])
+def test_only_a_takeover_replaces_a_connection_of_an_operator(history, has_call, reset_flags,
+                                                              is_valid):
+    start = records.ConnectionEvent("station-0", LEASED_ROBOT, 1, 0, "", "connected", 1, False)
+    events = [start, start._replace(epoch=2, time=2),
+              *(start._replace(kind="reset", time=3, is_planned_move=flag) for flag in reset_flags)]
+    calls = [records.AccessCall(start.node, "acquire", start.robot, True, 1.9, 1.95)] * has_call
+    mutated = replace(history, events=events, gaps=[], outcomes=[], client_kills=[],
+                      access_calls=calls)
+    assert (count_violations(relay_checks.check_operator_event_order, mutated) == 0) == is_valid
+
+
 @pytest.mark.parametrize("node, action", [
     ("observer-0", "observe"), ("station-0", "acquire"), ("station-1", "acquire")])
 def test_rolling_restart_must_not_reset_a_long_lived_operator(history, node, action):

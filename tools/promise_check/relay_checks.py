@@ -19,6 +19,8 @@ ACTIVITY_INTERVAL_S = 0.1
 NOTICE_ACTIVITY_INTERVAL_COUNT = 15
 # A connection that carries no status for this long has been reset.
 FINAL_GAP_TIMEOUT_S = 10.0
+# An application that reads two events within this time may have read both long after their causes.
+MAX_BACKLOG_READ_TIME_S = 1.5
 
 Flow = tuple[str, str, int]  # A sender, a robot and a channel.
 
@@ -256,44 +258,81 @@ def check_reconciled_relayed_datagrams(history: History) -> Iterator[str]:
             yield f"{position} is falsely resolved as {resolution}"
 
 
+class OperatorConnections:
+    """The open connections of operators' applications, which outlast the robots' planned moves.
+
+    Only a takeover may start a connection beside an open one. That one then ends as in a planned
+    move, and nothing else does.
+    """
+
+    def __init__(self, history: History) -> None:
+        self.current: dict[tuple[str, str], ConnectionEvent] = {}
+        self.replaced: dict[tuple[str, str, int], ConnectionEvent] = {}
+        self._unused_calls = [call for call in history.access_calls if call.action == "acquire"]
+
+    def _take_acquire_call(self, start: ConnectionEvent, record: ConnectionEvent) -> bool:
+        """Use up a call that can have replaced the connection `start` with `record`."""
+        is_backlog = record.time - start.time < MAX_BACKLOG_READ_TIME_S
+        call = next((call for call in self._unused_calls
+                     if (call.node, call.robot) == record[:2] and call.start_time <= record.time
+                     and (is_backlog or call.end_time >= start.time)), None)
+        if call:
+            self._unused_calls.remove(call)
+        return call is not None
+
+    def check_start(self, record: ConnectionEvent, may_lack_reset: bool) -> Iterator[str]:
+        start = self.current.get(record[:2])
+        self.current[record[:2]] = record
+        if start and not may_lack_reset:
+            if record.epoch > start.epoch and self._take_acquire_call(start, record):
+                self.replaced[start[:3]] = start
+            else:
+                yield f"{record} precedes the reset of {start}"
+
+    def check_record(self, record: ConnectionEvent | Delivery | Gap | Outcome) -> Iterator[str]:
+        start, is_replaced = self.current.get(record[:2]), record[:3] in self.replaced
+        if not is_replaced and (not start or start.epoch != record.epoch):
+            yield f"{record} is outside its connection"
+        elif isinstance(record, ConnectionEvent) and record.kind == "reset":
+            if record.is_planned_move != is_replaced:
+                yield f"{record} must be a planned move exactly if a takeover has replaced it"
+            if is_replaced:
+                del self.replaced[record[:3]]
+            else:
+                del self.current[record[:2]]
+
+
 def check_operator_resets(history: History) -> Iterator[str]:
     """At an operator's UDP application, each connection ends with a reset, or with a SIGKILL."""
     records: list[ConnectionEvent | Delivery] = [*history.events, *history.deliveries]
-    open_connections: dict[tuple[str, str], ConnectionEvent] = {}
+    connections = OperatorConnections(history)
     for record in sorted((record for record in records if is_operator(record.node)
                           and not NODES[record.node].has_client), key=lambda record: record.time):
-        start = open_connections.get(record[:2])
         if isinstance(record, ConnectionEvent) and record.kind == "connected":
+            start = connections.current.get(record[:2])
             process_exit = history.find_exit(record.node, start.time if start else 0)
-            if start and (process_exit.signal != "SIGKILL" or process_exit.time > record.time):
-                yield f"{start} has no reset"
-            open_connections[record[:2]] = record
-        elif not start or start.epoch != record.epoch:
-            yield f"{record} is outside its connection"
-        elif isinstance(record, ConnectionEvent):
-            if record.is_planned_move:
-                yield f"{record} ends a connection that outlasts planned moves"
-            del open_connections[record[:2]]
-    yield from (f"{start} has no reset" for start in open_connections.values()
+            yield from connections.check_start(
+                record, process_exit.signal == "SIGKILL" and process_exit.time <= record.time)
+        else:
+            yield from connections.check_record(record)
+    yield from (f"{start} has no reset"
+                for start in [*connections.current.values(), *connections.replaced.values()]
                 if history.find_exit(start.node, start.time).signal != "SIGKILL")
 
 
 def check_operator_event_order(history: History) -> Iterator[str]:
-    """An operator's client has one connection per robot, which outlasts planned moves."""
+    """An operator's client has one connection per robot, except at the start of a takeover."""
     records: list[ConnectionEvent | Gap | Outcome] = [
         *history.events, *history.gaps, *history.outcomes]
-    open_connections: dict[tuple[str, str], ConnectionEvent] = {}
+    connections = OperatorConnections(history)
     for record in sorted((record for record in records if record.epoch != 0
                           and is_operator(record.node) and NODES[record.node].has_client),
                          key=lambda record: record.time):
-        start = open_connections.get(record[:2])
         if isinstance(record, ConnectionEvent) and record.kind == "connected":
-            if start and start.launch_id == record.launch_id:
-                yield f"{record} precedes the reset of {start}"
-            open_connections[record[:2]] = record
-        elif not start or start.epoch != record.epoch:
-            yield f"{record} is outside its connection"
-        elif isinstance(record, ConnectionEvent) and record.kind == "reset":
-            if record.is_planned_move:
-                yield f"{record} ends a connection that outlasts planned moves"
-            del open_connections[record[:2]]
+            start = connections.current.get(record[:2])
+            yield from connections.check_start(
+                record, start is not None and start.launch_id != record.launch_id)
+        else:
+            yield from connections.check_record(record)
+    yield from (f"{start} has no reset" for start in connections.replaced.values()
+                if not history.has_client_kill(start.node, start.time, math.inf))
