@@ -18,7 +18,6 @@ constexpr std::size_t kBytesPerRecord = 1024;
 constexpr std::size_t kProofCost = 100;
 constexpr std::size_t kAccessRequestCost = 2;  ///< So that a burst can observe all listed robots.
 
-constexpr std::uint64_t kNoOutcome = UINT64_MAX;
 /// Behind more than this, a robot's states and gaps are merged instead of queued.
 constexpr std::size_t kMaxStateBacklogBytes = std::size_t{64} * 1024;
 
@@ -195,8 +194,7 @@ void PageSession::handle_record(const KeyframeRequest& request) {
 
 void PageSession::handle_record(const Command& command) {
   const TimePoint now = host_.get_time();
-  const SendId number = command_count_++;
-  outcome_indexes_.push_back(kNoOutcome);
+  const SendId number = commands_.add_command();
   record_unreported_commands();
   ++counters_.received;
   // A stamp is a lower bound, so one in the future proves that the page's clock is not to be
@@ -221,21 +219,13 @@ void PageSession::handle_record(const Command& command) {
 }
 
 void PageSession::push_outcome(const OutcomeNotice& notice) {
-  const std::uint64_t first_number = command_count_ - outcome_indexes_.size();
-  const std::uint64_t record_index = output_.push_record(notice);
-  const std::uint64_t start = notice.report.first_send_id;
-  const std::uint64_t end = std::min(start + notice.report.count, command_count_);
-  for (std::uint64_t number = std::max(start, first_number); number < end; ++number) {
-    outcome_indexes_[number - first_number] = record_index;
-  }
+  commands_.add_outcome(notice.report.first_send_id, notice.report.count,
+                        output_.push_record(notice));
 }
 
 void PageSession::record_unreported_commands() {
-  while (!outcome_indexes_.empty() && outcome_indexes_.front() < output_.get_handled_count()) {
-    outcome_indexes_.pop_front();
-  }
-  if (const std::uint64_t number = command_count_ - outcome_indexes_.size();
-      command_count_ > 0 && std::exchange(logged_command_, number) != number) {
+  if (const std::uint64_t number = commands_.find_first_unreported(output_.get_handled_count());
+      commands_.get_count() > 0 && std::exchange(logged_command_, number) != number) {
     host_.record_event(
         encode_unreported_commands({get_key_prefix(operator_key_),
                                     daemon::make_logged_send_id(make_command_token(number), 0)}));
@@ -331,7 +321,7 @@ void PageSession::handle_event(const Event& event, std::string_view robot_name) 
     robots_by_peer_[event.peer] = &robot;
   }
   if (const auto* const report = std::get_if<OutcomeReport>(&event.detail)) {
-    if (const auto token = daemon::decode_token(report->first_token, command_count_);
+    if (const auto token = daemon::decode_token(report->first_token, commands_.get_count());
         token.sender == kCommandSender) {
       OutcomeNotice notice{event.epoch, *report};
       notice.report.first_send_id = token.index;

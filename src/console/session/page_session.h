@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <set>
 
@@ -8,6 +7,7 @@
 #include "base/log_record.h"
 #include "base/rate_limiter.h"
 #include "console/session/authorization.h"
+#include "console/session/command_ledger.h"
 #include "console/session/video_channel.h"
 #include "core/gateway/grant_deadline.h"
 
@@ -131,10 +131,7 @@ class PageSession {
   std::vector<std::pair<PeerId, VideoChannel::Request>> keyframe_requests_;
   std::size_t subscription_count_ = 0;
   std::uint64_t reader_version_ = 0;
-  std::uint64_t command_count_ = 0;
-  /// For the latest commands, the index of the record with the outcome, or kNoOutcome. The page has
-  /// handled the outcomes of all earlier ones.
-  std::deque<std::uint64_t> outcome_indexes_;
+  CommandLedger commands_;
   std::optional<std::uint64_t> logged_command_;  ///< Of the latest UnreportedCommands.
   std::uint64_t keyframe_request_count_ = 0;
   RateLimiter record_limiter_;
