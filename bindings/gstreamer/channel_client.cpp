@@ -1,7 +1,6 @@
 #include "bindings/gstreamer/channel_client.h"
 
 #include "bindings/gstreamer/video_types.h"
-#include "runtime/io/background_thread.h"
 
 GST_DEBUG_CATEGORY(mpdgram_debug_category);
 
@@ -76,11 +75,7 @@ std::unique_ptr<Client> open_channel_client(GstElement* element, const ChannelSe
   return std::move(*client);
 }
 
-bool run_or_post_error(GstElement* element, const std::function<void()>& operation) {
-  const auto result = io::catch_exhaustion([&] {
-    operation();
-    return Result<void>{};
-  });
+bool check_result(GstElement* element, const Result<void>& result) {
   if (!result) {
     GST_ELEMENT_ERROR(element, RESOURCE, FAILED, ("%s", result.error().message.c_str()), (nullptr));
   }

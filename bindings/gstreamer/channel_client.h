@@ -4,7 +4,6 @@
 
 #include <gst/gst.h>
 
-#include <functional>
 #include <memory>
 #include <string>
 
@@ -38,8 +37,8 @@ struct ChannelSettings {
 [[nodiscard]] inline bool lacks_robot_name(const Client& client, const ChannelSettings& settings) {
   return client.is_gateway_client() && settings.robot_name.empty();
 }
-/// Returns false after it has posted that `operation` lacks a thread or memory.
-[[nodiscard]] bool run_or_post_error(GstElement* element, const std::function<void()>& operation);
+/// Returns false after it has posted the error of `result`.
+[[nodiscard]] bool check_result(GstElement* element, const Result<void>& result);
 void post_missing_robot_error(GstElement* element);
 /// Returns nothing if the robot of `settings` has never been connected.
 [[nodiscard]] std::optional<PeerId> find_channel_peer(const Client& client,

@@ -7,7 +7,6 @@
 
 #include "bindings/gstreamer/upstream_pad.h"
 #include "bindings/gstreamer/video_types.h"
-#include "runtime/io/background_thread.h"
 
 namespace mpdgram::gstreamer {
 namespace {
@@ -62,11 +61,14 @@ Sink::Sink(GstBaseSink* element, std::unique_ptr<Client> client, SinkSettings se
   if (const auto encoder = EncoderControl::find_upstream(element->sinkpad)) {
     configure_encoder(*encoder);
   }
-  feedback_thread_ = io::start_background_thread(std::bind_front(&Sink::run_feedback_loop, this));
+}
+
+Result<void> Sink::start_feedback() {
+  return feedback_thread_.start(std::bind_front(&Sink::run_feedback_loop, this));
 }
 
 Sink::~Sink() {
-  feedback_thread_ = {};
+  feedback_thread_.stop();
   client_->close();  // A forked child's copy would otherwise stay attached.
 }
 

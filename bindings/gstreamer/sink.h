@@ -5,8 +5,8 @@
 #include <atomic>
 #include <mutex>
 #include <set>
-#include <thread>
 
+#include "bindings/gstreamer/element_thread.h"
 #include "bindings/gstreamer/encoder_input.h"
 #include "bindings/gstreamer/frame_parser.h"
 #include "bindings/gstreamer/frame_sender.h"
@@ -44,6 +44,8 @@ class Sink {
   Sink& operator=(const Sink&) = delete;
   ~Sink();
 
+  /// Must precede the other calls.
+  [[nodiscard]] Result<void> start_feedback();
   void set_caps(const GstCaps* caps);
   [[nodiscard]] GstFlowReturn send_buffer(GstBuffer* buffer);
   /// The stream may come from another encoder, as behind an input-selector.
@@ -101,7 +103,7 @@ class Sink {
   std::unique_ptr<Client> client_;
   FrameSender sender_;
   StallWarner warner_;
-  std::jthread feedback_thread_;
+  ElementThread feedback_thread_;
 };
 
 }  // namespace mpdgram::gstreamer

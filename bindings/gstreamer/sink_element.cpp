@@ -159,10 +159,12 @@ GstStateChangeReturn change_sink_state(GstElement* element, GstStateChange trans
   SinkState& state = get_state(element);
   if (transition == GST_STATE_CHANGE_READY_TO_PAUSED) {
     auto client = open_channel_client(element, state.settings);
-    const auto start_sink = [&] {
-      state.sink.emplace(GST_BASE_SINK(element), std::move(client), state.settings, state.status);
-    };
-    if (!client || !run_or_post_error(element, start_sink)) {
+    if (!client) {
+      return GST_STATE_CHANGE_FAILURE;
+    }
+    state.sink.emplace(GST_BASE_SINK(element), std::move(client), state.settings, state.status);
+    if (!check_result(element, state.sink->start_feedback())) {
+      state.sink.reset();
       return GST_STATE_CHANGE_FAILURE;
     }
   }

@@ -1,9 +1,9 @@
 #include "bindings/gstreamer/source.h"
 
 #include <functional>
+#include <thread>
 
 #include "bindings/gstreamer/elements.h"
-#include "runtime/io/background_thread.h"
 
 namespace mpdgram::gstreamer {
 namespace {
@@ -43,13 +43,11 @@ Duration Source::get_latency() const {
 }
 
 bool Source::start_receiver() {
-  if (auto client = open_channel_client(GST_ELEMENT(element_), settings_)) {
-    adopt_client(std::move(client));
-  }
-  return client_ != nullptr;
+  auto client = open_channel_client(GST_ELEMENT(element_), settings_);
+  return client && check_result(GST_ELEMENT(element_), adopt_client(std::move(client)));
 }
 
-void Source::adopt_client(std::unique_ptr<Client> client) {
+Result<void> Source::adopt_client(std::unique_ptr<Client> client) {
   client_ = std::move(client);
   receiver_.emplace(*client_, settings_);
   timestamps_ = {};
@@ -59,11 +57,15 @@ void Source::adopt_client(std::unique_ptr<Client> client) {
   descriptor_.fd = client_->get_descriptor();
   gst_poll_add_fd(poll_.get(), &descriptor_);
   gst_poll_fd_ctl_read(poll_.get(), &descriptor_, TRUE);
-  prefetch_thread_ = std::jthread{std::bind_front(&Source::run_prefetch_loop, this)};
+  auto result = prefetch_thread_.start(std::bind_front(&Source::run_prefetch_loop, this));
+  if (!result) {
+    stop_receiver();
+  }
+  return result;
 }
 
 void Source::stop_receiver() {
-  prefetch_thread_ = {};
+  prefetch_thread_.stop();
   queue_.clear();
   receiver_.reset();
   if (client_) {
@@ -136,14 +138,19 @@ bool Source::wait_for_client() {
   bool has_warned = false;
   for (Duration delay = kMinAttachRetryDelay; !client_;
        delay = std::min(2 * delay, kMaxAttachRetryDelay)) {
-    if (auto client = open_client(make_client_config(settings_))) {
-      adopt_client(std::move(*client));
-    } else if (gst_poll_wait(poll_.get(), delay.count()) < 0 && errno == EBUSY) {
+    const auto result = open_client(make_client_config(settings_)).and_then([this](auto client) {
+      return adopt_client(std::move(client));
+    });
+    if (result) {
+      break;
+    }
+    if (gst_poll_wait(poll_.get(), delay.count()) < 0 && errno == EBUSY) {
       return false;
-    } else if (delay == kMaxAttachRetryDelay && !std::exchange(has_warned, true)) {
+    }
+    if (delay == kMaxAttachRetryDelay && !std::exchange(has_warned, true)) {
       post_warning(GST_ELEMENT(element_), "No picture on channel " +
                                               std::to_string(settings_.channel) + ". The element " +
-                                              client.error().message + ".");
+                                              result.error().message + ".");
     }
   }
   return true;

@@ -5,8 +5,8 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
-#include <thread>
 
+#include "bindings/gstreamer/element_thread.h"
 #include "bindings/gstreamer/frame_receiver.h"
 #include "bindings/gstreamer/stall_warner.h"
 #include "bindings/gstreamer/timestamp_mapper.h"
@@ -40,7 +40,7 @@ class Source {
     TimePoint expiry_time;
   };
 
-  void adopt_client(std::unique_ptr<Client> client);
+  [[nodiscard]] Result<void> adopt_client(std::unique_ptr<Client> client);
   /// Detaches if a lease refuses the requests for a keyframe, because a driven robot makes one for
   /// each new reader. Returns false after it has posted an error.
   [[nodiscard]] bool update_attachment();
@@ -73,7 +73,7 @@ class Source {
   std::atomic<Duration> lifetime_{kDefaultLifetime};  ///< The longest of any frame.
   std::atomic<Duration> display_latency_{};
   std::atomic<bool> is_flushed_ = false;
-  std::jthread prefetch_thread_;
+  ElementThread prefetch_thread_;
 };
 
 }  // namespace mpdgram::gstreamer

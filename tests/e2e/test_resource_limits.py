@@ -3,6 +3,7 @@
 import resource
 import socket
 import subprocess
+import sys
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
@@ -95,6 +96,20 @@ def test_daemon_starts_or_exits_at_each_memory_limit(unsanitized_fleet: Fleet, r
         unsanitized_fleet, role, range(8 * MIB, 256 * MIB, MIB),
         lambda limit: ["prlimit", f"--data={limit}", f"--stack={MIB}"],
         ["cannot start a thread", "out of memory", "Cannot allocate memory"]) > 16 * MIB
+
+
+@pytest.mark.parametrize("element", ["mpdgramsink", "mpdgramsrc"])
+def test_video_element_posts_an_error_without_a_thread(fleet: Fleet, element: str) -> None:
+    script = f"""from pipelines import Gst
+pipeline, element = Gst.Pipeline(), Gst.ElementFactory.make({element!r})
+element.set_property("socket", {str(fleet.directory / "absent.sock")!r})
+pipeline.add(element)
+pipeline.set_state(Gst.State.PAUSED)
+print(pipeline.get_bus().pop_filtered(Gst.MessageType.ERROR).parse_error()[0].message)"""
+    process = fleet.start_process(
+        "pipeline", *ThreadLimit(fleet.directory).set_limit(1),
+        "env", f"PYTHONPATH={':'.join(sys.path)}", sys.executable, "-c", script)
+    assert process.wait_for_exit() == 0 and "cannot start a thread" in process.read_log()
 
 
 def start_console(fleet: Fleet, prefix: Sequence[str] = ()) -> tuple[Console, Page]:
