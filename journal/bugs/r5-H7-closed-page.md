@@ -19,3 +19,5 @@ The worker destroys the page. Its station hands over the objects whose destructo
 ## Test
 
 `test_worker_destroys_closed_pages_while_the_disk_stalls`, `test_page_opens_while_the_disk_stalls` and `PageSlotsTest.ClosedPagesKeepTheirDirectoriesAndCountOnlyUpToTwiceTheLimit`
+
+With AddressSanitizer, the reviewer's script reported the use after free in 0.5.0 within 4 rounds, and nothing in 7 rounds after the fix. That is weak evidence: with the destruction moved back to the other thread, it reported nothing in 9 rounds either, probably because workers now adopt a list at their next tick. ThreadSanitizer missed that variant too. So the first test checks the rule itself: a closed page's core is gone while the other thread is blocked.

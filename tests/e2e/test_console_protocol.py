@@ -349,7 +349,7 @@ def stall_reads(path: Path) -> Iterator[None]:
 
 def test_worker_destroys_closed_pages_while_the_disk_stalls(
         fleet: Fleet, clients: ClientGroup) -> None:
-    """ThreadSanitizer reports it if another thread reads the worker's gateway list."""
+    """A core reads its worker's gateway list, so the thread that waits for the disk gets none."""
     authority = fleet.create_authority()
     absent_gateway = f"{fleet.generate_key('unused.key')}@{fleet.open_application().address}"
     list_path = fleet.write_gateway_list(fleet.directory / "gateways.txt",
