@@ -12,6 +12,8 @@ namespace {
 
 /// From a datagram's deadline, or from the end of the last fault, to its gap.
 constexpr Duration kReportDuration = std::chrono::seconds{3};
+/// The longest lifetime, the longest silence of a connection, and kMaxGapDelay.
+constexpr Duration kConnectionReportDuration = kMaxLifetime + kMaxResetDelay + kMaxGapDelay;
 /// From the end of a fault until its links work again, including the backoff of a handshake.
 constexpr Duration kFaultRecoveryDuration = std::chrono::seconds{3};
 /// From a supervisor's request to the answer.
@@ -50,7 +52,11 @@ class GapAccountant {
         fault_spans_(list_fault_spans(scenario, *lifecycle.get_traffic_start())) {
     stream.visit_records([this](const history::Record& record) { read_record(record); });
     for (const auto& [sender, datagrams] : history.senders) {
-      add_misses(sender, datagrams);
+      if (sender.role != history::ProcessRole::gateway) {
+        add_misses(sender, datagrams);
+      } else if (is_robot()) {
+        add_gateway_misses(sender, datagrams);
+      }
     }
   }
 
@@ -107,12 +113,32 @@ class GapAccountant {
     } else if (const auto* delivery = std::get_if<history::DeliveryRecord>(&record.detail)) {
       received_.insert(history_.find_datagram(delivery->datagram));
     } else if (const auto* reset = std::get_if<history::ResetRecord>(&record.detail)) {
+      connection_spans_[reset->connection.epoch].end = record.time;
       if (!reset->is_planned_move && !connected_spans_.empty()) {
         connected_spans_.back().end = std::min(connected_spans_.back().end, record.time);
       }
-    } else if (std::holds_alternative<history::ConnectedRecord>(record.detail) &&
-               (connected_spans_.empty() || connected_spans_.back().end != history::kEndOfTime)) {
-      connected_spans_.push_back({record.time});
+    } else if (const auto* connected = std::get_if<history::ConnectedRecord>(&record.detail)) {
+      connection_spans_[connected->connection.epoch] = {
+          record.time, lifecycle_.get_lifetime(receiver_).get_end_time()};
+      if (connected_spans_.empty() || connected_spans_.back().end != history::kEndOfTime) {
+        connected_spans_.push_back({record.time});
+      }
+    }
+  }
+
+  /// A connection that outlives a loss by kConnectionReportDuration has reported it, in any
+  /// network.
+  void add_gateway_misses(history::ProcessId sender,
+                          std::span<const TakeoverHistory::Datagram> datagrams) {
+    for (const TakeoverHistory::Datagram& datagram : datagrams) {
+      const TimeSpan span{datagram.offer_time, datagram.offer_time + kConnectionReportDuration};
+      if (const auto connection = connection_spans_.find(datagram.epoch);
+          connection != connection_spans_.end() && connection->second.contains(span.begin) &&
+          connection->second.contains(span.end) && datagram.outcome != Outcome::refused &&
+          !received_.contains(&datagram) &&
+          lifecycle_.measure_running_time(receiver_, span) == kConnectionReportDuration) {
+        due_misses_.push_back({span, sender, datagram.flow});
+      }
     }
   }
 
@@ -229,6 +255,7 @@ class GapAccountant {
   history::ProcessId receiver_;
   std::vector<TimeSpan> fault_spans_;
   std::vector<TimeSpan> connected_spans_;  ///< Each ends with a Reset outside a planned move.
+  std::map<Epoch, TimeSpan> connection_spans_;
   std::map<history::TrueTime, std::uint64_t> gap_counts_;
   std::set<const TakeoverHistory::Datagram*> received_;
   std::vector<history::TrueTime> miss_times_;  ///< Of the offers.

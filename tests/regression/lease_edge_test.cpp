@@ -71,6 +71,16 @@ event = [{at_s = 2, until_s = 2.5, robots = [0, 1], action = "kill"},
   EXPECT_GE(report.get_number("/takeovers/grants"), 2);
 }
 
+TEST(LeaseEdgeTest, GatewayDatagramsThatAreLostAsLeaseStartsHaveGaps) {
+  const Report report = simulate_parts({R"(duration_s = 12
+robots = 8
+path = [{name = "lte", delay_ms = 40}]
+traffic = [{direction = "down", rate_pps = 200, size_bytes = 100}]
+operator = [{name = "driver", start_s = 1, delay_ms = 5}]
+event = [{at_s = 1, until_s = 1.5, path = "lte", direction = "down", loss_percent = 20}])"});
+  EXPECT_EQ(report.get_value("/takeovers/grants"), 8);
+}
+
 // Report also fails a test if a gateway's datagram arrives in another epoch than its outcome names.
 TEST(LeaseEdgeTest, DatagramsOfDistantOldGatewayKeepTheirEpochInPlannedMove) {
   const Report report = simulate_parts({R"(duration_s = 6
