@@ -193,6 +193,21 @@ class GapAccountant {
     }
   }
 
+  /// Returns true if the lease of `sender` at `time` has ended before the receiver's connection.
+  [[nodiscard]] bool has_lease_ended_earlier(history::ProcessId sender,
+                                             history::TrueTime time) const {
+    history::TrueTime end_time = history::kEndOfTime;
+    for (const TakeoverHistory::Grant& grant : history_.grants) {
+      if (grant.time < time + kMaxPreemptionDuration) {
+        end_time = grant.operator_index == sender.index ? history::kEndOfTime
+                                                        : std::min(end_time, grant.time);
+      }
+    }
+    return std::ranges::any_of(connected_spans_, [&](TimeSpan span) {
+      return span.contains(time) && end_time < span.begin;
+    });
+  }
+
   /// A supervisor's commands reach observers only if it gets the lease.
   [[nodiscard]] bool is_observed(history::ProcessId sender,
                                  const TakeoverHistory::Datagram& datagram) const {
@@ -200,6 +215,7 @@ class GapAccountant {
     return is_observing(scenario_, receiver_) &&
            (sender.role == history::ProcessRole::robot || datagram.is_received ||
             (session != nullptr && !session->holding_spans.empty() &&
+             !has_lease_ended_earlier(sender, datagram.offer_time) &&
              session->holding_spans.front().begin < datagram.offer_time + kMaxPreemptionDuration));
   }
 

@@ -345,6 +345,21 @@ TEST_F(OperatorStationTest, RepeatsReleaseUnseenByApplicationsUntilRobotConfirms
   EXPECT_EQ(host.events.size(), event_count);
 }
 
+TEST_F(OperatorStationTest, GapsCoverLastDatagramsOfTakeoverAndNotTimeUntilNextSubscription) {
+  host.read_channels.set(1);
+  drive_robot(kFirst);
+  ASSERT_TRUE(send_command(kFirst));  // Its outcome keeps the epoch open.
+  station.release_lease();
+  receive_status(kFirst);
+  receive_message(1, RelayedDatagram{get_stream_id("r1", InstanceId{1}), {.channel = 1}});
+  receive_status(kFirst);
+  receive_message(1,
+                  RelayedDatagram{get_stream_id("r1", InstanceId{1}), {.channel = 1, .index = 2}});
+  ASSERT_TRUE(station.set_observing(kFirst, "r1", true));
+  receive_status(kFirst, {.progress = {{get_substream_id(1), 500}}});
+  EXPECT_THAT(list_events<Gap>(kFirst), ElementsAre(Gap{1, 1}));
+}
+
 TEST_F(OperatorStationTest, ReturningReaderHasNoGapForUnreadDatagrams) {
   drive_robot(kFirst);
   std::uint64_t end = 0;

@@ -66,6 +66,7 @@ void RobotClient::acquire_lease(LeaseId lease_id) {
     takeovers_.push_back(
         {{context_.host, lease_id, view_, now + context_.config.acquire_timeout, failure_},
          {context_.host, lease_id, events_}});
+    start_subscription();
     stream_.exclude_lease(lease_id);
     failure_.clear();
     logged_reason_.clear();
@@ -90,6 +91,9 @@ void RobotClient::release_lease() {
 }
 
 void RobotClient::set_observing(bool is_observing) {
+  if (is_observing) {
+    start_subscription();
+  }
   if (std::exchange(is_observing_, is_observing) != is_observing) {
     locator_.refresh_requests();
   }
@@ -299,17 +303,26 @@ void RobotClient::start_epoch() {
   unblock_senders();
 }
 
+void RobotClient::start_subscription() {
+  if (!is_stream_expected_) {
+    stream_.unsubscribe_channels(Direction::uplink, ~ChannelSet{});
+  }
+  if (!is_observing_) {
+    stream_.unsubscribe_channels(Direction::commands, ~ChannelSet{});
+  }
+}
+
 void RobotClient::update_stream(TimePoint now, const LeaseStatus& status, bool is_own) {
   // An operator that waits for another holder gets one gap for that time, once it holds.
   const bool is_reading = is_observing_ || is_own;
   const bool is_expected = is_reading || (has_waited_for_holder_ && find_takeover() != nullptr);
-  const ChannelSet channels = is_expected ? get_read_channels(Direction::uplink) : ChannelSet{};
-  const ChannelSet command_channels =
-      is_observing_ ? get_read_channels(Direction::commands) : ChannelSet{};
+  const ChannelSet channels = get_read_channels(Direction::uplink);
+  const ChannelSet command_channels = get_read_channels(Direction::commands);
   stream_.unsubscribe_channels(Direction::uplink, ~channels);
   stream_.unsubscribe_channels(Direction::commands, ~command_channels);
   if (!std::exchange(is_stream_expected_, is_expected) || is_reading || !is_expected) {
-    stream_.handle_status(now, status, channels, command_channels, is_own);
+    stream_.handle_status(now, status, is_expected ? channels : ChannelSet{},
+                          is_observing_ ? command_channels : ChannelSet{}, is_own);
   }
 }
 
@@ -558,9 +571,6 @@ void RobotClient::end_access() {
   end_connection({ResetReason::closed});
   view_.forget_lease();
   is_stream_expected_ = false;
-  for (const Direction direction : kDirections) {
-    stream_.unsubscribe_channels(direction, ~ChannelSet{});
-  }
 }
 
 void RobotClient::handle_timeout(TimePoint now) {

@@ -113,6 +113,9 @@ class RobotClient {
   void prepare_idle_link(const Link& link);
   /// Gives the applications an epoch above all earlier ones, of any robot.
   void start_epoch();
+  /// Keeps the time since the previous subscription out of the gaps. Until then, the last datagrams
+  /// of that one need the gaps between them.
+  void start_subscription();
   void update_stream(TimePoint now, const LeaseStatus& status, bool is_own);
   void apply_status(TimePoint now, TimePoint send_time, LeaseStatus status);
   void end_connection(const Reset& reset);
