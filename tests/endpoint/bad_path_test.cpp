@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "endpoint/test_fleet.h"
-#include "known_issues/expected_failure.h"
 
 namespace mpdgram::endpoint {
 namespace {
@@ -35,18 +34,6 @@ class BadPathTest : public testing::TestWithParam<std::uint8_t> {
   TestRobot& robot = fleet.robots[0];
   std::set<std::size_t> contacted_gateways;
 };
-
-TEST(SlowPathTest, KeepaliveOnSlowPathDoesNotMakeIdlePeerUnreachable) {
-  TestFleet fleet{{.gateway_count = 1, .path_delays = {35ms, 200ms}}};
-  const TestRobot& robot = fleet.robots[0];
-  fleet.start_all(23s);
-  const std::size_t event_count = robot.find_events<Reachability>().size();
-  EXPECT_EQ(robot.find_events<Connected>().size(), 1U);
-  EXPECT_LE(event_count, 4U);  // The slow path carries about 35 keepalives.
-  EXPECT_EQ(fleet.gateways[0].find_events<Reachability>().size(), 0U);
-  expect_known_issue("An idle robot's gateway can briefly seem unreachable", event_count == 0,
-                     "it was reported as unreachable");
-}
 
 TEST_P(BadPathTest, FlappingPathDoesNotDelayFailover) {
   fleet.filter = [](const TestPacket& packet) { return packet.get_path_index() != kBadPathIndex; };

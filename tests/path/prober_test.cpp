@@ -20,7 +20,7 @@ class ProberTest : public path::PathFixture {
   }
   void answer_probe(path::Path& path) {
     now += 2 * kDelay;
-    prober.handle_packet_received(now, false);
+    prober.handle_answer();
     receive_report(path, path.greatest_sent);
   }
   /// Returns the time from the latest request on `path` to its next probe.
@@ -61,7 +61,9 @@ TEST_F(ProberTest, TimeoutOfSilentPeerProbesAllPathsAfterGracePeriod) {
   EXPECT_EQ(prober.get_probe_time(now, first, 1s), alarm_time);
   EXPECT_EQ(prober.get_probe_time(now, second, 1s), alarm_time);
 
-  prober.handle_packet_received(now, true);
+  prober.handle_packet_received(now, true);  // Data does not show that the gateway receives.
+  EXPECT_EQ(prober.get_probe_time(now, second, 1s), alarm_time);
+  prober.handle_answer();
   EXPECT_EQ(prober.get_unanswered_since(), kNever);
   EXPECT_EQ(prober.get_probe_time(now, first, 1s), alarm_time);
   EXPECT_GT(prober.get_probe_time(now, second, 1s), alarm_time);
@@ -75,7 +77,7 @@ TEST_F(ProberTest, SparseSenderRetriesLessOften) {
                      second.sender.get_latest_request_time() + 100ms));
   const TimePoint probe_time = now + 100ms;
   EXPECT_EQ(prober.get_probe_time(now, first, kIdleInterval), probe_time);
-  prober.handle_packet_received(now, true);  // Ends the alarm, which leaves the path's own retry.
+  prober.handle_answer();  // Ends the alarm, which leaves the path's own retry.
   EXPECT_EQ(prober.get_probe_time(now, first, kIdleInterval), probe_time);
 
   now = probe_time;
@@ -88,7 +90,7 @@ TEST_F(ProberTest, RetriesOnFailedPathBackOffToTwoSeconds) {
   std::vector<Duration> intervals;
   for (int index = 0; index < 40; ++index) {
     probe_path(first);
-    prober.handle_packet_received(now, false);
+    prober.handle_answer();
     intervals.push_back(get_interval(first));
     now += intervals.back();
   }

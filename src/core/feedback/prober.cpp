@@ -22,9 +22,9 @@ constexpr int kMaxBackoffFactor = 5;
 /// limit bounds how late the end of a coverage gap is noticed.
 constexpr Duration kFullAlarmDuration = 400ms;
 constexpr Duration kMaxAlarmInterval = 250ms;
-/// A peer that stays silent for 250 ms is reported as unreachable. So a packet on a slower path
-/// raises the alarm early enough for a fast path to answer within this time.
-constexpr Duration kMaxAnswerDelay = 240ms;
+/// A peer that stays silent for 250 ms is reported as unreachable. If an answer takes longer than
+/// this, a probe on a faster path could not make up for its loss in time.
+constexpr Duration kMaxReferenceRtt = 160ms;
 /// Prompt retries would multiply the packets of a sparse sender, so that a short queue at a gateway
 /// grows by itself. Its retries are apart by this fraction of its idle probe interval, up to this
 /// limit (journal/gateway-tail-latency.md).
@@ -47,22 +47,17 @@ void Prober::handle_ack_eliciting_sent(TimePoint now, const path::Path& path, Du
       return;
     }
   }
-  keepalive_time_ = now + delay + kKeepaliveInterval;  // A timed acknowledgement is one too.
-  if (now + delay < unanswered_since_) {
-    const path::PathLiveness& liveness = path.get_liveness();
-    unanswered_since_ = now + delay;
-    alarm_time_ = liveness.add_grace_period(liveness.predict_timeout(now, delay));
-    const TimePoint answer_time = unanswered_since_ + kMaxAnswerDelay;
-    if (alarm_time_ <= answer_time) {
-      return;
-    }
-    const Duration max_timeout = std::min(kMaxAnswerDelay, (alarm_time_ - unanswered_since_) / 2);
-    for (const auto& other : paths_) {
-      const Duration timeout = other->get_liveness().predict_timeout(now, {}) - now;
-      if (timeout <= max_timeout && !other->get_liveness().has_failed(now)) {
-        alarm_time_ = std::min(alarm_time_, answer_time - timeout);
-      }
-    }
+  // A packet on a slow path counts like one on the reference path that is answered with it.
+  const path::Path& reference = select_reference_path(now, path);
+  const path::PathLiveness& liveness = reference.get_liveness();
+  const TimePoint send_time =
+      now + (path.get_liveness().get_smoothed_rtt() - liveness.get_smoothed_rtt());
+  if (&reference == &path) {
+    keepalive_time_ = now + delay + kKeepaliveInterval;  // A timed acknowledgement is one too.
+  }
+  if (send_time + delay < unanswered_since_) {
+    unanswered_since_ = send_time + delay;
+    alarm_time_ = liveness.add_grace_period(liveness.predict_timeout(send_time, delay));
   }
 }
 
@@ -169,11 +164,26 @@ Duration Prober::get_regular_interval(TimePoint now, const path::Path& path,
                     kSparseInterval);
 }
 
+const path::Path& Prober::select_reference_path(TimePoint now, const path::Path& path) const {
+  const path::Path* reference = &path;
+  if (Duration max_rtt = path.get_liveness().get_smoothed_rtt(); max_rtt > kMaxReferenceRtt) {
+    max_rtt = max_rtt * 3 / 4;  // Paths with similar delays keep taking turns.
+    for (const auto& other : paths_) {
+      const path::PathLiveness& liveness = other->get_liveness();
+      if (liveness.get_smoothed_rtt() < max_rtt && !liveness.has_failed(now)) {
+        max_rtt = liveness.get_smoothed_rtt();
+        reference = other.get();
+      }
+    }
+  }
+  return *reference;
+}
+
 [[gnu::noinline]] const path::Path& Prober::select_keepalive_path(TimePoint now) const {
-  return **std::ranges::min_element(paths_, {}, [now](const auto& path) {
-    return std::tuple{path->get_liveness().has_failed(now),
-                      path->properties.is_metered || path->is_disabled(),
-                      path->sender.get_latest_request_time()};
+  return **std::ranges::min_element(paths_, {}, [this, now](const auto& path) {
+    return std::tuple{
+        path->get_liveness().has_failed(now), &select_reference_path(now, *path) != path.get(),
+        path->properties.is_metered || path->is_disabled(), path->sender.get_latest_request_time()};
   });
 }
 

@@ -14,11 +14,15 @@ class Prober {
       : context_(context), paths_(paths) {}
 
   void handle_packet_received(TimePoint now, bool is_data) {
-    unanswered_since_ = alarm_time_ = kNever;
+    // Only an acknowledgement answers a robot, so it must go on to probe its other paths.
+    if (!context_.config.is_robot || paths_.size() < 2) {
+      handle_answer();
+    }
     if (is_data) {
       latest_data_arrival_ = now;
     }
   }
+  void handle_answer() { unanswered_since_ = alarm_time_ = kNever; }
   /// Notes a Data packet or probe on `path`, which the peer may take `delay` to acknowledge.
   void handle_ack_eliciting_sent(TimePoint now, const path::Path& path, Duration delay);
   void handle_path_closed(TimePoint now);
@@ -41,6 +45,10 @@ class Prober {
  private:
   [[nodiscard]] Duration get_regular_interval(TimePoint now, const path::Path& path,
                                               std::optional<Duration> idle_interval) const;
+  /// Returns the fastest working path if `path` is too slow to show that the peer is reachable,
+  /// and else `path`.
+  [[nodiscard]] const path::Path& select_reference_path(TimePoint now,
+                                                        const path::Path& path) const;
   /// Returns the path whose turn it is to carry a robot's keepalive.
   [[nodiscard]] const path::Path& select_keepalive_path(TimePoint now) const;
 
