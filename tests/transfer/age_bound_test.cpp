@@ -236,6 +236,31 @@ TEST_P(OmittedPauseTest, IdleConnectionKeepsDeadlinesAfterOneKeepalive) {
   expect_true_deadlines();
 }
 
+/// A pause below the round trip of 30 ms proves no step, but exceeds the bound's slack of 15 ms.
+class ShortOmittedPauseTest : public OmittedPauseTest {};
+
+INSTANTIATE_TEST_SUITE_P(Pauses, ShortOmittedPauseTest,
+                         testing::Combine(testing::Bool(), testing::Values(20, 25),
+                                          testing::Bool()));
+
+TEST_P(ShortOmittedPauseTest, BusyConnectionKeepsDeadlinesAfterOneRoundTrip) {
+  offer_duplex_load(2s);
+  should_check_age = false;
+  pause_host();
+  offer_duplex_load(70ms);
+  advance_time(kDefaultLifetime);
+  expect_true_deadlines();
+}
+
+TEST_P(ShortOmittedPauseTest, IdleConnectionKeepsDeadlinesAfterItsNextAcknowledgement) {
+  advance_time(2s);
+  should_check_age = false;
+  pause_host();
+  offer_load(get_running_host(), 150ms);
+  advance_time(kDefaultLifetime);
+  expect_true_deadlines();
+}
+
 TEST_P(DriftTest, JitterAndSuspensionAreNoClockSteps) {
   set_delay(0, 0ms);
   robot.links[1].jitter = gateway.links[1].jitter = 30ms;

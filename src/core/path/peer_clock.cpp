@@ -16,6 +16,9 @@ Duration compute_offset(TimePoint local_time, PeerTime peer_time) {
 
 bool PeerClock::add_sample(TimePoint now, PeerTime time) {
   if (has_sample() && time <= get_proven_lower_bound(now)) {
+    if (reduced_sample_ && time > reduced_sample_->get_lower_bound(now)) {
+      reduced_sample_ = {now, compute_offset(now, time)};
+    }
     return false;
   }
   if (exceeds_upper_bound(now, time)) {
@@ -24,6 +27,7 @@ bool PeerClock::add_sample(TimePoint now, PeerTime time) {
   }
   sample_time_ = now;
   offset_ = compute_offset(now, time);
+  reduced_sample_.reset();
   return false;
 }
 
@@ -37,7 +41,13 @@ bool PeerClock::add_acknowledgement(TimePoint now, TimePoint send_time, PeerTime
     return true;
   }
   if (!upper_sample_ || arrival_time < upper_sample_->get_upper_bound(send_time)) {
-    upper_sample_ = {send_time, compute_offset(send_time, arrival_time)};
+    const Duration offset = compute_offset(send_time, arrival_time);
+    if (upper_sample_ && offset < upper_sample_->offset - kStepTolerance && has_sample()) {
+      // The forward delay has fallen, or the peer's clock has omitted that time.
+      const PeerTime bound = get_reduced_lower_bound(now) - (upper_sample_->offset - offset);
+      reduced_sample_ = {now, compute_offset(now, std::max(bound, report_time))};
+    }
+    upper_sample_ = {send_time, offset};
   }
   return false;
 }
@@ -52,13 +62,18 @@ void PeerClock::add_wall_clock_sample(TimePoint now, PeerTime send_time, Duratio
 }
 
 PeerTime PeerClock::get_lower_bound(TimePoint local_time) const {
-  const PeerTime bound = get_proven_lower_bound(local_time);
+  const PeerTime bound = get_reduced_lower_bound(local_time);
   return wall_clock_sample_ ? std::max(bound, wall_clock_sample_->get_lower_bound(local_time))
                             : bound;
 }
 
 PeerTime PeerClock::get_proven_lower_bound(TimePoint local_time) const {
   return Sample{sample_time_, offset_.value_or(Duration::zero())}.get_lower_bound(local_time);
+}
+
+PeerTime PeerClock::get_reduced_lower_bound(TimePoint local_time) const {
+  return reduced_sample_ ? reduced_sample_->get_lower_bound(local_time)
+                         : get_proven_lower_bound(local_time);
 }
 
 bool PeerClock::exceeds_upper_bound(TimePoint now, PeerTime time) const {
@@ -69,6 +84,7 @@ void PeerClock::restart_estimate(TimePoint now, PeerTime time) {
   step_time_ = sample_time_ = now;
   offset_ = compute_offset(now, time);
   upper_sample_.reset();
+  reduced_sample_.reset();
   wall_clock_sample_.reset();
 }
 

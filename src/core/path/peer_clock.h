@@ -36,6 +36,7 @@ template <typename Time>
 ///
 /// Each acknowledgement gives an upper bound too. Bounds that contradict each other prove a step,
 /// such as a pause that a virtual machine's clock omits, and only the newer one is then kept.
+/// A smaller step only lowers the upper bound, so deadlines follow each such fall, proven or not.
 class PeerClock {
  public:
   /// The largest difference between the two clocks' rates for which the bound holds.
@@ -80,6 +81,7 @@ class PeerClock {
   };
 
   [[nodiscard]] PeerTime get_proven_lower_bound(TimePoint local_time) const;
+  [[nodiscard]] PeerTime get_reduced_lower_bound(TimePoint local_time) const;
   [[nodiscard]] bool exceeds_upper_bound(TimePoint now, PeerTime time) const;
   /// Discards all samples except that the peer's clock reads at least `time` at `now`.
   void restart_estimate(TimePoint now, PeerTime time);
@@ -88,6 +90,8 @@ class PeerClock {
   /// The peer's clock less the local one. Until the first sample, only good enough for unwrapping.
   std::optional<Duration> offset_;
   std::optional<Sample> upper_sample_;
+  /// The lower bound if the falls of the upper bound since `sample_time_` were steps.
+  std::optional<Sample> reduced_sample_;
   /// When the latest step was proven. A packet that was sent earlier may precede the step.
   TimePoint step_time_ = kDistantPast;
   std::optional<Sample> wall_clock_sample_;
