@@ -61,7 +61,7 @@ The daemon took 1.73, without the optional AES library, and still 1.60 at half t
 | All gateways down for 5 of 22 s | 71.2 | 42.3 | 72.1; 66.6 | 5,708; 9,026 | None |
 
 We traced the first `silent_reset`. Its gateway had lost 59% of its processor time, and still got the robot's packets 1.7 s after the robot had left. It timed out 4.0 s after those, as it should.
-The checker allows for delays in the emulated links, but has no record of those in a real network. One relayed datagram of the first run took 152 ms by two clocks that agreed within 6 ms. The next slowest of any run took 137, and we cannot explain it.
+The checker allows for delays in the emulated links, but has no record of those in a real network. One relayed datagram of the first run took 152 ms by two clocks that agreed within 6 ms. The next slowest of any run took 137. A [fault of the generator](bugs/r5-K7-generator-backdates-packets.md) can explain it.
 
 ## What the runs found
 

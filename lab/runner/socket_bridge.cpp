@@ -114,10 +114,12 @@ io::UdpSocket& SocketBridge::find_or_open_socket(const emulation::Packet& packet
   const SocketAddress address = io::is_loopback(gateways_.front())
                                     ? emulator::get_loopback_address(flow.robot)
                                     : SocketAddress{};
+  // The robots get each packet at its arrival time, so an early one would extend their deadlines.
   mappings_.push_back(
       {flow, get_or_throw(io::UdpSocket::open({.local_address = address,
                                                .receive_buffer_size = kBridgeBufferSize,
-                                               .allows_fragmentation = true}))});
+                                               .allows_fragmentation = true,
+                                               .arrival_bias = io::ArrivalBias::later}))});
   socket = &mappings_.back().socket;
   if (!is_replay) {
     get_or_throw(poller_.add_descriptor(socket->get_descriptor(), mappings_.size() - 1));
