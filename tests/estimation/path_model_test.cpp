@@ -140,6 +140,20 @@ TEST_F(PathModelTest, PublishedRateStaysBelowShaperWithDeepBucket) {
                      "it reached " + std::to_string(8 * max_published_rate) + " bit/s");
 }
 
+TEST_F(PathModelTest, SourceThatKeepsBucketNearlyEmptyFindsShaper) {
+  constexpr Duration kFrameInterval = 40ms;
+  rate = 1.5e6 / 8;
+  burst_size = 32e3;
+  const TimePoint start_time = now;
+  while (now < start_time + 50s) {
+    const double published_rate = 0.8 * model.get_source_rate(now);
+    ASSERT_TRUE(now < start_time + 10s || published_rate <= rate) << to_seconds(now - start_time);
+    const double share = std::uniform_real_distribution{0.8, 1.0}(random);
+    const double frame_size = share * published_rate * to_seconds(kFrameInterval);
+    send_trains(1, static_cast<int>(std::lround(frame_size / packet_size)), kFrameInterval);
+  }
+}
+
 TEST(ShaperMeterTest, RateLimitOutlastsTwoStrayMeasurementsButNotThree) {
   constexpr double kRate = 100e3;
   ShaperMeter meter;

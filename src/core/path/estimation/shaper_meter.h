@@ -39,6 +39,7 @@ class ShaperMeter {
     }
     bytes_ += sample.size;
     seconds_ += spacing;
+    is_evenly_spaced_ &= 2 * rate_ * spacing > sample.size;
     if (seconds_ < to_seconds(40ms + 10 * noise)) {
       return std::nullopt;
     }
@@ -52,6 +53,7 @@ class ShaperMeter {
     const bool disagrees = std::abs(rate - rate_) > 0.1 * rate_;
     disagreement_ratio_ = std::lerp(disagreement_ratio_, disagrees ? 1.0 : 0.0, 0.1);
     stray_count_ = disagrees ? stray_count_ + 1 : 0;
+    count_small_bursts(burst_size, disagrees);
     if (disagrees) {
       // A stall of either host also makes a measurement disagree, but not several in a row.
       is_likely_ &= stray_count_ <= kMaxStrayCount && disagreement_ratio_ <= kMaxDisagreementRatio;
@@ -65,7 +67,7 @@ class ShaperMeter {
     }
     rate_ = std::lerp(rate_, rate, 0.25);
     depth_ = std::max(depth_, burst_size);
-    if (burst_count_ > 0) {
+    if (burst_count_ > 0 || small_burst_count_ >= kMinSmallBurstCount) {
       confirm_rate(sample.time);
     }
     if (disagreement_ratio_ > kMaxDisagreementRatio || !is_burst(burst_size)) {
@@ -88,10 +90,20 @@ class ShaperMeter {
 
  private:
   static constexpr int kMaxStrayCount = 2;
+  static constexpr int kMinSmallBurstCount = 3;
   static constexpr double kMaxDisagreementRatio = 0.4;
 
   [[nodiscard]] bool is_burst(double size) const {
     return size >= 3 * max_packet_size_ + rate_ * to_seconds(20ms);
+  }
+
+  /// A source at about the rate keeps the bucket nearly empty, so that only small bursts pass. A
+  /// radio link's grants look like them, but also release queued packets together.
+  void count_small_bursts(double burst_size, bool is_stray) {
+    if (std::exchange(is_evenly_spaced_, true) && burst_size >= 2 * max_packet_size_) {
+      ++small_burst_count_;
+    }
+    small_burst_count_ = is_stray ? 0 : small_burst_count_;
   }
 
   void confirm_rate(TimePoint now) {
@@ -104,6 +116,7 @@ class ShaperMeter {
   bool is_likely_ = false;
   double likely_rate_ = 0;
   int stray_count_ = 0;
+  int small_burst_count_ = 0;  ///< Since the latest stray measurement.
   TimePoint measurement_time_ = kDistantPast;
   double rate_ = 0;
   double depth_ = 0;
@@ -115,6 +128,7 @@ class ShaperMeter {
   double bytes_ = 0;
   double seconds_ = 0;
   double seconds_before_burst_ = 0;
+  bool is_evenly_spaced_ = true;
   Duration queue_delay_{};  ///< Of the previous packet.
   /// The bytes that have arrived ahead of `rate_`, and their maximum less what jitter explains.
   double level_ = 0;
