@@ -53,7 +53,7 @@ void ServiceMonitor::assess_session(TimePoint now, endpoint::Session& session,
 
 void ServiceMonitor::set_readiness(TimePoint now, const ChannelReadiness& readiness) {
   expected_ |= make_service_set(readiness.expected);
-  ready_ = make_service_set(readiness.ready);
+  ready_ = make_service_set(readiness.ready) | (readiness.is_log_ready ? wire::kLogService : 0);
   unreachable_ = make_service_set(readiness.unreachable);
   if (first_readiness_time_.load() == kNever) {
     first_readiness_time_ = now;
@@ -65,10 +65,17 @@ bool ServiceMonitor::admit_offer(TimePoint now, const handshake::MigrationOffer&
   wire::ServiceSet worse_services = offer.services.working & suspect_;
   const bool is_fault = offer.cause == wire::MoveCause::fault;
   if (is_fault) {
-    if ((offer.services.failing & working_) == 0) {
-      return false;
-    }
     worse_services &= ~working_;
+    if ((offer.services.failing & working_) == 0) {
+      // Only a trial shows that a service has recovered whose readiness did not change.
+      const wire::ServiceSet trial_services =
+          offer.services.failing & suspect_ &
+          (first_readiness_time_.load() == kNever ? ~wire::ServiceSet{} : ready_.load());
+      if (trial_services == 0) {
+        return false;
+      }
+      worse_services |= trial_services;
+    }
   } else if (const TimePoint start_time = first_readiness_time_; start_time != kNever) {
     const wire::ServiceSet unready_channels =
         offer.services.working & wire::kChannelServices & ~(ready_ | working_);
@@ -121,7 +128,8 @@ void ServiceMonitor::apply_readiness(TimePoint now, std::size_t index) {
     trend.outdated_until = is_ready ? now : now + 2 * endpoint::ServiceMeter::kChannelTimeout;
   }
   const bool is_confirmed = trend.ready_since <= now - kConfirmationTime;
-  if (is_confirmed) {
+  // An idle socket may belong to a stalled application, but the log's writer retries on its own.
+  if (is_confirmed && service != wire::kLogService) {
     trend.ready_since = kNever;
   }
   // The service stays suspect, so an application that keeps failing attracts few robots for

@@ -19,7 +19,7 @@ class ServiceMonitor {
   /// Call it when the ServiceMeter of `session`, an active robot's, is due. It sends the robot a
   /// ServiceNotice if that has changed.
   void assess_session(TimePoint now, endpoint::Session& session, bool is_log_failing);
-  /// While no robot uses a channel, only `readiness` shows that it has begun or ceased to work.
+  /// While no robot uses a service, only `readiness` shows that it has begun or ceased to work.
   /// Call it every kReadinessInterval, on one worker.
   void set_readiness(TimePoint now, const ChannelReadiness& readiness);
   /// Returns true if this gateway would serve the robot no worse than the offering one does, and
