@@ -68,16 +68,14 @@ groups:
       - record: robot_carrier:mpdgram_usable_paths
         expr: sum by (robot, carrier) (robot_carrier_path:mpdgram_usable)
 
-      # Whether each path of the online robots works. A robot that connects during an outage does
-      # not tell its gateway of the failed path, so the paths of the past hour count too, unless
-      # another interface has replaced them.
+      # Whether each path of the online robots works. A robot names its failed paths, but not the
+      # vanished interfaces of a pattern, so those of the past hour count unless others replace them.
       - record: robot_path:mpdgram_usable
         expr: >
-          (robot_carrier_path:mpdgram_usable
-           or 0 * last_over_time(robot_carrier_path:mpdgram_usable[1h])
-           unless on (robot, carrier) robot_carrier:mpdgram_usable_paths
-           >= max_over_time(robot_carrier:mpdgram_usable_paths[1h]))
-          and on (robot) robot:mpdgram_online
+          robot_carrier_path:mpdgram_usable
+          or 0 * last_over_time(robot_carrier_path:mpdgram_usable{path=~".+/.+"}[1h])
+          and on (robot, carrier) robot_carrier:mpdgram_usable_paths
+          < max_over_time(robot_carrier:mpdgram_usable_paths[1h])
 
       # Robots leave a Wi-Fi network in normal operation. Exclude your own such path names here.
       - record: robot_path:mpdgram_monitored
@@ -269,7 +267,7 @@ groups:
       - alert: MpdgramOverloaded
         expr: >
           mpdgram_throttled_connections > 0 or rate(mpdgram_socket_receive_drops_total[1m]) > 1
-          or mpdgram_snapshot_age_seconds > 2
+          or rate(mpdgram_overload_discards_total[1m]) > 1 or mpdgram_snapshot_age_seconds > 2
         for: 2m
         labels: {severity: critical}
         annotations:

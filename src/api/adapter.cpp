@@ -389,7 +389,12 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
     return get_core().sample_statistics(get_time(), robot);
   }
   void set_readiness(const ChannelReadiness& readiness) override {
-    get_core().set_readiness(get_time(), readiness);
+    constexpr Duration kMaxReadyLogDelay = std::chrono::seconds{1};
+    Statistics host;
+    get_driver().complete_statistics(host);
+    ChannelReadiness services = readiness;
+    services.is_log_ready = host.log_error.empty() && host.log_delay < kMaxReadyLogDelay;
+    get_core().set_readiness(get_time(), services);
   }
   [[nodiscard]] gateway::ServiceStates get_service_states() const override {
     return get_core().get_service_states();
@@ -404,6 +409,9 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
   }
   [[nodiscard]] DatagramCounters get_reported_counters(PeerId robot) const override {
     return get_core().get_reported_counters(robot);
+  }
+  [[nodiscard]] std::vector<std::string> list_unjoined_paths(PeerId robot) const override {
+    return get_core().list_unjoined_paths(robot);
   }
   [[nodiscard]] bool has_newer_list(PeerId robot) const override {
     return fleet_.is_newer(get_core().get_robot_list_id(robot), gateway_list_id_);

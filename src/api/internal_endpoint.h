@@ -180,6 +180,8 @@ class InternalGateway : public InternalEndpoint<Gateway> {
   [[nodiscard]] virtual RobotCounters get_robot_totals() const = 0;
   /// Returns the `missed` and `refused` that `robot` has reported on its current connection.
   [[nodiscard]] virtual DatagramCounters get_reported_counters(PeerId robot) const = 0;
+  /// Likewise, the names of its paths that have no subflow.
+  [[nodiscard]] virtual std::vector<std::string> list_unjoined_paths(PeerId robot) const = 0;
   /// Returns true if the gateway list of `robot` outranks the one that this gateway publishes.
   [[nodiscard]] virtual bool has_newer_list(PeerId robot) const = 0;
 

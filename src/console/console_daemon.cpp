@@ -117,12 +117,8 @@ class ConsoleDaemon final : public PageRegistry {
         daemon::log_message(daemon::LogLevel::error, "{}", certificate_error_);
       }
     }
-    for (const std::string& error : {issuers_.get_error(), certificate_error_}) {
-      if (!error.empty()) {
-        return {.reload = error};
-      }
-    }
-    return {.reload = robots_.get_error()};
+    return {.reload = daemon::join_errors(
+                {issuers_.get_error(), certificate_error_, robots_.get_error()})};
   }
 
   const ConsoleConfig& config_;

@@ -48,6 +48,33 @@ TEST_F(PacketValidationTest, ReplayedPacketsChangeNothing) {
   EXPECT_GE(dropped[static_cast<std::size_t>(DropReason::replayed)], 10U);
 }
 
+TEST_F(PacketValidationTest, CopyFromRobotsOtherPortIsNoReplayUntilItIsRepeated) {
+  open_paths(1);
+  const auto count_replays = [this] {
+    return gateway.connection->get_statistics(now)
+        .datagrams.dropped[static_cast<std::size_t>(DropReason::replayed)];
+  };
+  for (const bool is_new_port_first : {true, false}) {
+    std::optional<LinkPacket> copy;
+    filter = [&](const LinkPacket& packet) {
+      if (packet.is_uplink && packet.get_type() == PacketType::ack) {
+        copy = packet;
+      }
+      return !copy;
+    };
+    ASSERT_TRUE(wait_until([&] { return copy.has_value(); }, 2s));
+    LinkPacket original = *copy;
+    ++original.route.remote.port;
+    const std::uint64_t replay_count = count_replays();
+    EXPECT_FALSE(deliver_packet(is_new_port_first ? original : *copy));
+    EXPECT_TRUE(deliver_packet(is_new_port_first ? *copy : original));
+    EXPECT_EQ(count_replays(), replay_count);
+    EXPECT_TRUE(deliver_packet(*copy));
+    EXPECT_EQ(count_replays(), replay_count + 1);
+  }
+  filter = {};
+}
+
 TEST_F(PacketValidationTest, JoinWithAnotherConnectionsKeysIsDropped) {
   record_packets(has_type(PacketType::request));
   open_paths(2);

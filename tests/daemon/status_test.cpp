@@ -190,6 +190,18 @@ TEST_F(StatusTest, ReportsSlowDiskStalledWorkerAndOverflow) {
                           HasSubstr("the kernel dropped 12 packets")));
 }
 
+TEST_F(StatusTest, OwnDiscardsAreNotTheKernels) {
+  latest.robot_totals.discard_count = 12;
+  EXPECT_THAT(get_report().problems, ElementsAre(HasSubstr("overload: discarded 12 packets")));
+}
+
+TEST_F(StatusTest, SlightLossOfObservedCameraIsNoFault) {
+  PeerSnapshot& robot = add_robot("r1");
+  robot.channels.relayed = 10000;
+  robot.connection.datagrams.missed = 50;
+  EXPECT_EQ(get_report().peers.at(0).health, Health::ok);
+}
+
 TEST_F(StatusTest, ReportsClockStep) {
   latest.totals.clock_steps = 1;
   EXPECT_THAT(get_report().problems, ElementsAre(HasSubstr("clock or a peer's has omitted")));

@@ -291,6 +291,19 @@ def test_missing_modem_is_faulty_until_it_returns_with_another_name(online_rules
     online_rules.check_alerts(11)
 
 
+@pytest.mark.parametrize("old_name, new_name", [("lte", "verizon"), ("lte/wwan0", "verizon/wwan0")])
+def test_renamed_path_is_no_outage(online_rules: RuleTest, old_name: str, new_name: str) -> None:
+    for index in range(6):
+        online_rules.add_path(index, old_name, {0: 1, 5: None})
+        online_rules.add_path(index, new_name, {5: 1})
+    online_rules.check_alerts(10)
+
+
+def test_discarding_gateway_is_overloaded(online_rules: RuleTest) -> None:
+    online_rules.add_series("mpdgram_overload_discards_total", {0: 0}, 50)
+    online_rules.check_alerts(4, "Overloaded")
+
+
 def test_disk_is_failing_without_new_commits(online_rules: RuleTest) -> None:
     online_rules.add_series("mpdgram_log_failed_commits_total", {0: 0, 1: 7})
     online_rules.add_series("mpdgram_log_failing", {0: 0, 1: 1})

@@ -254,8 +254,9 @@ def test_each_alert_fires_for_its_fault_and_none_in_a_rolling_restart(site, moni
             selector = f'{selectors[index]}, service="channel_1"'
             with site.expect_alerts(GatewayCannotDeliver=selector):
                 site.stalled_servers = [site.servers[index]]
-        # No gateway has seen the failed path since the restart.
-        assert not site.prometheus.run_query('mpdgram_robot_path_usable{path="lte-b"}')
+        # No gateway has seen the failed path since the restart, but the robots name it.
+        site.wait_for_query(
+            f'count(mpdgram_robot_path_usable{{path="lte-b"}} == 0) == {len(ROBOT_NAMES)}')
         site.wait_for_query(
             'ALERTS{alertname="MpdgramCarrierOutage", alertstate="firing", path="lte-b"}')
     site.wait_for_usable_paths(["lte-b"])  # The bursts on lte-a continue, and can make it lossy.

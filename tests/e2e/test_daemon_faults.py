@@ -156,6 +156,21 @@ def test_bad_reload_keeps_running_configuration(fleet, link):
     link.gateway.wait_for_status(lambda status: not has_problem(status, "reload"), "no error")
 
 
+def test_status_names_every_invalid_file(fleet):
+    fleet.authorize_robot("r1")
+    fleet.create_authority()
+    entry = f"{fleet.create_key('other').public_key}@{fleet.allocate_address()}"
+    list_path = fleet.write_gateway_list(fleet.directory / "gateways.txt", f"version 1\n{entry}\n")
+    gateway = fleet.start_gateway(f"--gateways={list_path}")
+
+    fleet.robots_path.write_text("# edited\nr1 not-a-key\n")
+    list_path.write_text(list_path.read_text().replace("version 1", "version 2"))
+    gateway.send_signal(signal.SIGHUP)
+
+    gateway.wait_for_status(lambda status: has_problem(status, "robots.txt:2: ")
+                            and has_problem(status, "gateways.txt"), "both errors")
+
+
 def test_gateway_accepts_robot_that_knows_its_previous_key(fleet):
     key, previous_key = fleet.authorize_robot("r1"), fleet.create_key("previous")
     gateway = fleet.start_gateway("--previous-key", previous_key.path)

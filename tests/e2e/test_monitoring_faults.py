@@ -7,7 +7,9 @@ import signal
 import socket
 import time
 
-from daemons import Fleet, Link, wait_until
+import pytest
+
+from daemons import Fleet, Link, send_until_received, wait_until
 from monitoring import fetch_text, read_metric
 from real_time import RealTimeChecks
 from takeover import Takeover, has_cause, send_command, send_until
@@ -110,6 +112,67 @@ def test_close_of_robot_is_exported_after_restart_of_gateway(fleet: Fleet) -> No
 
     age = read_metric(address, "robot_close_age_seconds", robot="r1")
     assert 0 < age < time.monotonic() - stop_time + 1
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_robot_that_a_restart_revokes_is_exported(fleet: Fleet, stop_signal: int) -> None:
+    link, address = start_monitored_link(fleet)
+    path = link.gateway.state_directory / "robot-departures"
+    wait_until(lambda: path.exists() and "r1 " in path.read_text(), "the connection is saved")
+
+    link.gateway.stop(stop_signal)
+    fleet.robots_path.write_text(fleet.robots_path.read_text().replace("r1 ", "renamed "))
+    link.gateway.start()
+    link.gateway.wait_for_log("started with public key")
+
+    assert read_metric(address, "robot_revoked", robot="r1") == 1
+    assert read_metric(address, "robot_revoked", robot="renamed") == 0
+
+
+def test_gateway_shows_path_that_failed_before_the_connection(fleet: Fleet) -> None:
+    key, address = fleet.authorize_robot("r1"), fleet.allocate_address(socket.SOCK_STREAM)
+    gateway = fleet.start_gateway(f"--metrics={address}")
+    fleet.start_robot(key, [gateway], "--path=name=wired", "--path=name=modem,device=absent0",
+                      "--path=name=lte,device=absent-wwan*")
+
+    for name in ("modem", "lte"):
+        sample = f'robot_path_usable{{robot="r1",path="{name}"}} 0'
+        wait_until(lambda: sample in fetch_text(address, "/metrics"), sample)
+        wait_until(lambda: has_cause(gateway, f"path {name} removed"), "the status has the path")
+
+
+def test_commands_lost_on_operators_leg_are_no_uplink_misses(fleet: Fleet) -> None:
+    address = fleet.allocate_address(socket.SOCK_STREAM)
+    takeover = Takeover(fleet, 1, [f"--metrics={address}"])
+    emulator, path = takeover.start_operator_link(
+        'delay_ms = 2\n[[event]]\nat_s = 0\npath = "home"\ndirection = "up"\nloss_percent = 20\n')
+    alice = takeover.start_operator("alice", "--timeout-s=30", *path, fields=",lifetime_ms=2000")
+    send_command(alice, takeover.link, b"drive")
+
+    emulator.send_signal(signal.SIGUSR1)
+
+    def has_lost_commands() -> bool:
+        takeover.link.client.receive_payloads()
+        lost_count = read_metric(address, "commands_lost_total")
+        return bool(lost_count > 20 + read_metric(address, "datagrams_missed_total"))
+
+    send_until(has_lost_commands, "lost commands are counted",
+               (alice.console, alice.command_address, b"drive"))
+
+
+def test_channel_that_only_the_driver_reads_is_not_dropped(fleet: Fleet) -> None:
+    address, camera_address = fleet.allocate_address(socket.SOCK_STREAM), fleet.allocate_address()
+    takeover = Takeover(fleet, 1, [f"--metrics={address}"],
+                        [f"--channel=id=10,listen={camera_address},lifetime_ms=2000"])
+    camera, viewer = fleet.open_application(), fleet.open_application()
+    alice = takeover.start_operator("alice", "--timeout-s=30",
+                                    f"--channel=id=10,forward={viewer.address}")
+    send_command(alice, takeover.link, b"drive")
+
+    send_until_received(camera, camera_address, viewer, b"picture")
+
+    assert takeover.link.gateway.stop() == 0
+    assert "channel 10 is not configured" not in takeover.link.gateway.read_log()
 
 
 def test_repaired_log_works_without_robots(fleet: Fleet) -> None:

@@ -76,6 +76,27 @@ TEST_F(HealthReportTest, GatewayLearnsOfDeadUplinkWithinTwoSeconds) {
   EXPECT_TRUE(has_working_first_path());
 }
 
+TEST_F(HealthReportTest, GatewayLearnsOfPathThatNeverJoinedUntilItJoins) {
+  fleet.emplace(FleetOptions{});
+  fleet->filter = [](const TestPacket& packet) { return packet.get_path_index() == 0; };
+  fleet->start_all(3s);
+  EXPECT_THAT(get_gateway().list_unjoined_paths(PeerId{}), testing::ElementsAre("path-1"));
+  fleet->filter = nullptr;
+  fleet->run_for(5s);
+  EXPECT_THAT(get_gateway().list_unjoined_paths(PeerId{}), testing::IsEmpty());
+}
+
+TEST(HealthReportSizeTest, LargestReportFitsOneOption) {
+  wire::HealthReport report{.missed_count = wire::kSequenceMask};
+  report.refused_counts.fill(wire::kSequenceMask);
+  report.faults.assign(kMaxSubflows, {UINT16_MAX, PathStatus::lossy, 100});
+  report.unjoined_paths.assign(report.unjoined_paths.capacity(), 'a');
+  std::array<std::byte, 255> buffer{};
+  wire::ByteWriter writer{buffer};
+  wire::encode_option(report, writer);
+  EXPECT_FALSE(writer.has_failed());
+}
+
 class LossyPathTest : public HealthReportTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(LossyPathTest, IsFaultyAtGatewayUntilTenSecondsAfterItsLastLoss) {

@@ -124,6 +124,7 @@ class FakeGateway : public api::InternalGateway {
   MOCK_METHOD(gateway::ServiceStates, get_service_states, (), (const, override));
   MOCK_METHOD(RobotCounters, get_robot_totals, (), (const, override));
   MOCK_METHOD(DatagramCounters, get_reported_counters, (PeerId), (const, override));
+  MOCK_METHOD(std::vector<std::string>, list_unjoined_paths, (PeerId), (const, override));
   MOCK_METHOD(bool, has_newer_list, (PeerId), (const, override));
   MOCK_METHOD(Statistics, get_sampled_totals, (), (const, override));
   MOCK_METHOD(std::optional<TakenDatagram>, take_datagram, (), (override));

@@ -396,7 +396,8 @@ option_parsers[125] = define_suboptions({
     describe_message("health.fault", "Uplink fault",
       describe_varint("health.subflow", "Subflow"),
       describe_varint("health.status", "Status", { [8] = "lossy", [9] = "slow" }),
-      describe_varint("health.loss", "Loss (%)"))),
+      describe_varint("health.loss", "Loss (%)")),
+    describe_bytes("health.unjoined_paths", "Paths without a subflow", ProtoField.string)),
 })
 
 option_parsers[126] = define_option("handshake", "Handshake", define_bytes("handshake.data", "Data"))

@@ -230,6 +230,9 @@ class Connection {
   }
   std::optional<DropReason> authenticate_packet(TimePoint now, const ReceivedPacket& received,
                                                 const wire::PacketView& view);
+  /// Returns true if the duplicate `packet` is no replay. See
+  /// RouteValidator::accept_port_test_copy.
+  [[nodiscard]] bool accept_copy(const ReceivedPacket& packet, const wire::PacketView& view) const;
   std::optional<DropReason> process_packet(TimePoint now, MultipathSubflow& path,
                                            const ReceivedPacket& received,
                                            const InboundPacket& packet);

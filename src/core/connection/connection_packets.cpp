@@ -39,10 +39,18 @@ void Connection::prefetch_send_state() const {
                                                                      const wire::PacketView& view) {
   check_reachability(now);
   const auto drop_reason = authenticate_packet(now, packet, view);
-  if (drop_reason) {
+  if (drop_reason && !(drop_reason == DropReason::replayed && accept_copy(packet, view))) {
     ++drop_counts_[static_cast<std::size_t>(*drop_reason)];
   }
   return drop_reason;
+}
+
+[[gnu::noinline]] bool Connection::accept_copy(const ReceivedPacket& packet,
+                                               const wire::PacketView& view) const {
+  MultipathSubflow* const path = state_.paths.find_path(view.header.source_port);
+  return !state_.is_robot() && path != nullptr && !wire::has_datagram(view.header.type) &&
+         path->routes.accept_port_test_copy(
+             packet.route, path->machine.get_sequence().unwrap_numbers(view.header).number);
 }
 
 std::optional<DropReason> Connection::authenticate_packet(TimePoint now,

@@ -1,6 +1,7 @@
 #include "core/connection/control_receiver.h"
 
 #include "core/connection/path_inheritance.h"
+#include "core/connection/path_name.h"
 #include "core/connection/subflow_handshake.h"
 #include "core/connection/termination.h"
 
@@ -74,6 +75,9 @@ struct MessageHandler {
   void operator()(const wire::HealthReport& message) const {
     if (!state.is_robot()) {
       state.health_report = message;
+      for (const std::string& name : list_unjoined_paths(message)) {
+        state.paths.register_name(name);
+      }
     }
   }
 

@@ -1,10 +1,9 @@
 #include "core/connection/path_name.h"
 
 #include <iterator>
+#include <sstream>
 
 #include <boost/locale/utf.hpp>
-
-#include "core/wire/control_options.h"
 
 namespace mpdgram::connection {
 namespace {
@@ -31,6 +30,17 @@ std::string sanitize_path_name(std::string_view name) {
     Utf8::encode(character, std::back_inserter(result));
   }
   return result;
+}
+
+std::vector<std::string> list_unjoined_paths(const wire::HealthReport& report) {
+  std::vector<std::string> names;
+  std::istringstream lines{std::string{report.unjoined_paths.begin(), report.unjoined_paths.end()}};
+  for (std::string line; names.size() < kMaxSubflows && std::getline(lines, line);) {
+    if (!line.empty()) {
+      names.push_back(sanitize_path_name(line));
+    }
+  }
+  return names;
 }
 
 }  // namespace mpdgram::connection

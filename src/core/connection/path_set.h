@@ -88,6 +88,12 @@ class PathSet {
   /// Stores `path`, which replaces the subflow in its slot.
   MultipathSubflow& add_path(TimePoint now, std::unique_ptr<MultipathSubflow> path);
   void remove_path(TimePoint now, PathSlot slot);
+  /// Gives the name of a path without a subflow an entry in the robot's LinkUsage.
+  void register_name(std::string_view name) const {
+    if (meter_ != nullptr) {
+      meter_->find_or_create_usage(name);
+    }
+  }
   /// Call after a change to the state, route, priority or MTU of `path`.
   void update_path(TimePoint now, MultipathSubflow& path);
   /// Takes every subflow out of service, without a further call to the Transfer.

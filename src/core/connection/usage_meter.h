@@ -21,6 +21,7 @@ class UsageMeter {
   void add_subflow(const MultipathSubflow& path) { subflows_.push_back({&path}); }
   void remove_subflow(const MultipathSubflow& path);
   [[nodiscard]] const LinkUsage& sample_usage(TimePoint now);
+  PathUsage& find_or_create_usage(std::string_view name);
 
  private:
   /// How much of a subflow's traffic is in `usage_`.
@@ -31,7 +32,6 @@ class UsageMeter {
   };
 
   void collect_counts(MeteredSubflow& subflow);
-  PathUsage& find_or_create_usage(std::string_view name);
 
   std::vector<MeteredSubflow> subflows_;
   LinkUsage usage_;

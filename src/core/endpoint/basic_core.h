@@ -51,8 +51,10 @@ class BasicCore : public Interface {
  public:
   [[nodiscard]] LoadMonitor& get_load_monitor() final { return load_monitor_; }
   [[nodiscard]] bool admit_packet(TimePoint now, const ReceivedPacket& packet) final {
-    return load_monitor_.admit_packet(now, packet.arrival_time,
-                                      [&] { return sessions_.get_importance(packet.bytes); });
+    const bool is_admitted = load_monitor_.admit_packet(
+        now, packet.arrival_time, [&] { return sessions_.get_importance(packet.bytes); });
+    discard_count_ += is_admitted ? 0 : 1;
+    return is_admitted;
   }
 
   void handle_log_commit(TimePoint now, std::uint64_t batch_id, bool is_durable) final {
@@ -169,6 +171,7 @@ class BasicCore : public Interface {
   [[nodiscard]] std::set<PeerId>& get_waiting_peers() { return context_.waiting_peers; }
   [[nodiscard]] DatagramCounters& get_counters() { return context_.totals.datagrams; }
   [[nodiscard]] bool is_log_failing(TimePoint now) const { return commit_monitor_.is_failing(now); }
+  [[nodiscard]] std::uint64_t get_discard_count() const { return discard_count_; }
   [[nodiscard]] bool is_closing() const { return is_closing_; }
   void begin_closing() { is_closing_ = true; }
 
@@ -250,6 +253,7 @@ class BasicCore : public Interface {
   SessionTable::Cursor log_cursor_ = 0;
   LoadMonitor load_monitor_;
   CommitMonitor commit_monitor_;
+  std::uint64_t discard_count_ = 0;
   bool is_closing_ = false;
 };
 

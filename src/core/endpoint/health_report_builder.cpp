@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "core/connection/path_name.h"
+
 namespace mpdgram::endpoint {
 namespace {
 
@@ -14,6 +16,19 @@ constexpr Duration kOverloadSampleInterval = std::chrono::seconds{4};
 const wire::UplinkFault* find_fault(const wire::HealthReport& report, std::uint16_t subflow_id) {
   const auto fault = std::ranges::find(report.faults, subflow_id, &wire::UplinkFault::subflow_id);
   return fault == report.faults.end() ? nullptr : &*fault;
+}
+
+bool lacks_subflow(const PathStatistics& path) {
+  return path.status == PathStatus::joining || path.status == PathStatus::link_down ||
+         path.status == PathStatus::no_route || path.status == PathStatus::socket_error;
+}
+
+void add_unjoined_path(const std::string& name, wire::HealthReport& report) {
+  auto& names = report.unjoined_paths;
+  if (names.size() + name.size() < names.capacity()) {
+    names.insert(names.end(), name.begin(), name.end());
+    names.push_back('\n');
+  }
 }
 
 }  // namespace
@@ -30,7 +45,17 @@ std::optional<wire::HealthReport> HealthReportBuilder::poll_report(
   // Without a working path, the report would arrive only after the outage.
   const bool has_working_path =
       std::ranges::count(state.paths, PathStatus::active, &PathStatistics::status) > 0;
+  const std::vector<std::string> unjoined_names = connection::list_unjoined_paths(latest_sample_);
   for (const PathStatistics& path : state.paths) {
+    if (lacks_subflow(path)) {
+      const std::string name = connection::sanitize_path_name(path.name);
+      add_unjoined_path(name, sample);
+      // In only one sample, it is an ordinary join.
+      if (std::ranges::count(unjoined_names, name) > 0) {
+        add_unjoined_path(name, report);
+      }
+      continue;
+    }
     const wire::UplinkFault* const previous = find_fault(latest_sample_, path.subflow_id);
     if (path.status == PathStatus::slow || path.status == PathStatus::lossy) {
       sample.faults.push_back({path.subflow_id, path.status,

@@ -323,13 +323,13 @@ void SessionTable::check_incidents(TimePoint now, Entry& entry) {
     return;
   }
   session.fill_health(now, health_);
-  if (session.is_robot()) {
-    report_health(now, entry);
-  }
   if (list_unconnected_paths_) {
     list_unconnected_paths_(health_.paths);
     unconnected_incidents_.reset();
     unconnected_check_time_ = now + kIncidentCheckInterval;
+  }
+  if (session.is_robot()) {
+    report_health(now, entry);
   }
   entry.incidents.check_state(now, health_);
   entry.path_count = health_.paths.size();

@@ -1,6 +1,7 @@
 #include "core/gateway/gateway_core.h"
 
 #include "base/datagram_counters.h"
+#include "core/connection/path_name.h"
 #include "core/endpoint/basic_core.h"
 #include "core/gateway/gateway_list_publisher.h"
 #include "core/gateway/listener.h"
@@ -299,6 +300,7 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
   [[nodiscard]] RobotCounters get_robot_totals() const override {
     RobotCounters totals = get_sessions().get_robot_totals();
     totals.list_query_count = publisher_.get_query_count();
+    totals.discard_count = get_discard_count();
     return totals;
   }
 
@@ -317,6 +319,14 @@ class GatewayCoreImpl final : public endpoint::BasicCore<GatewayCore> {
     return session == nullptr
                ? DatagramCounters{}
                : endpoint::to_counters(session->get_connection().get_health_report());
+  }
+
+  [[nodiscard]] std::vector<std::string> list_unjoined_paths(PeerId robot) const override {
+    const endpoint::Session* session =
+        get_sessions().find_session(robots_[robot].destination.connection_id);
+    return session == nullptr
+               ? std::vector<std::string>{}
+               : connection::list_unjoined_paths(session->get_connection().get_health_report());
   }
 
   void close(TimePoint now) override {

@@ -91,6 +91,7 @@ class GatewayCore : public endpoint::EndpointCore {
   [[nodiscard]] virtual Statistics get_sampled_totals() const = 0;
   [[nodiscard]] virtual RobotCounters get_robot_totals() const = 0;
   [[nodiscard]] virtual DatagramCounters get_reported_counters(PeerId robot) const = 0;
+  [[nodiscard]] virtual std::vector<std::string> list_unjoined_paths(PeerId robot) const = 0;
   /// Returns all zeros unless `robot` has stated its gateway list on its current connection.
   [[nodiscard]] virtual wire::GatewayListId get_robot_list_id(PeerId robot) const = 0;
   /// States which channels have a working application, also while no robot uses them.

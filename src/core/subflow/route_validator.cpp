@@ -9,8 +9,24 @@ namespace {
 constexpr std::size_t kMaxCandidateCount = 4;
 /// Shorter than a round trip, so that a lost challenge costs little time.
 constexpr Duration kChallengeInterval = std::chrono::milliseconds{20};
+/// By how many packets the network may separate a packet from its copy.
+constexpr PacketNumber kMaxCopyDistance = 16;
 
 }  // namespace
+
+bool RouteValidator::accept_port_test_copy(const Route& route, PacketNumber number) {
+  // Exactly one of the two packets has taken the current route.
+  const bool is_copy = is_ahead_of_route(number)
+                           ? route == current_.route
+                           : route != current_.route &&
+                                 route.remote.ip == current_.route.remote.ip &&
+                                 number + kMaxCopyDistance > greatest_number_;
+  if (!is_copy || number <= greatest_copy_number_) {
+    return false;
+  }
+  greatest_copy_number_ = number;
+  return true;
+}
 
 bool RouteValidator::handle_candidate(TimePoint now, const Route& route, PacketNumber number,
                                       std::optional<std::uint64_t> token, RandomSource& random) {

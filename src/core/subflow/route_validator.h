@@ -41,6 +41,10 @@ class RouteValidator {
   /// Records that the authentic packet `number` came from the current route.
   void record_packet(PacketNumber number) { greatest_number_ = std::max(greatest_number_, number); }
 
+  /// Returns true if the duplicate `number` from `route` may be the robot's own: while it tests a
+  /// new port, it sends a packet from both. That explains one duplicate of a number.
+  [[nodiscard]] bool accept_port_test_copy(const Route& route, PacketNumber number);
+
   /// Handles the authentic packet `number` from another `route`, for which is_ahead_of_route holds.
   /// It echoes `token` if it answers a challenge. Returns true if `route` has become current.
   bool handle_candidate(TimePoint now, const Route& route, PacketNumber number,
@@ -69,6 +73,7 @@ class RouteValidator {
 
   Challenge current_;
   PacketNumber greatest_number_ = 0;
+  PacketNumber greatest_copy_number_ = 0;
   std::optional<std::size_t> current_credit_;
   std::vector<UnvalidatedRoute> candidates_;
 };

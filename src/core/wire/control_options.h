@@ -268,11 +268,13 @@ struct HealthReport {
   std::uint64_t missed_count = 0;  ///< Downlink datagrams that were lost or late.
   std::array<std::uint64_t, kRefusalReasonCount> refused_counts{};  ///< Uplink datagrams.
   boost::container::static_vector<UplinkFault, kMaxSubflows> faults;
+  /// The names of the paths without a subflow, each followed by a line feed, as far as they fit.
+  boost::container::static_vector<char, 96> unjoined_paths;
 
   [[nodiscard]] bool is_valid() const;
   using Fields =
       FieldList<Field<1, &HealthReport::missed_count>, Field<2, &HealthReport::refused_counts>,
-                Field<3, &HealthReport::faults>>;
+                Field<3, &HealthReport::faults>, Field<4, &HealthReport::unjoined_paths>>;
   friend bool operator==(const HealthReport&, const HealthReport&) = default;
 };
 

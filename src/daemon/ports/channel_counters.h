@@ -42,6 +42,7 @@ struct ChannelCounters {
   std::uint64_t received = 0;   ///< Read from applications.
   std::uint64_t forwarded = 0;  ///< Sent to applications in time, and confirmed if with receipts.
   std::array<std::uint64_t, kChannelDropReasonNames.size()> dropped{};
+  std::uint64_t relayed = 0;  ///< Read only by operators, through this gateway.
 
   void count_drops(ChannelDropReason reason, std::uint64_t count = 1) {
     dropped[static_cast<std::size_t>(reason)] += count;

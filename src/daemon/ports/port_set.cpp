@@ -57,7 +57,7 @@ void PortSet::prefetch_peers(std::span<const PeerId> peers) const {
   }
 }
 
-void PortSet::write_delivery(Delivery delivery, std::string_view peer_name) {
+void PortSet::write_delivery(Delivery delivery, std::string_view peer_name, bool is_relayed) {
   const PeerId peer = delivery.peer;
   bool has_port = false;
   for (const auto& port : ports_) {
@@ -76,6 +76,10 @@ void PortSet::write_delivery(Delivery delivery, std::string_view peer_name) {
   if (!has_port) {
     if (mode_ == Peers::many) {  // An unread command is a miss, but an unwatched camera is not.
       delivery.receipt.mark_unread();
+    }
+    if (is_relayed) {
+      ++get_counters(to_port_peer(peer)).relayed;
+      return;
     }
     get_counters(to_port_peer(peer)).count_drops(ChannelDropReason::unconfigured_channel);
     log_message(LogLevel::warning, "{}: dropped a datagram, because channel {} is not configured",

@@ -39,8 +39,9 @@ class PortSet {
   void withdraw_confirmed_copies(const std::set<PeerId>& peers);
   [[nodiscard]] ChannelReadiness check_readiness();
   void prefetch_peers(std::span<const PeerId> peers) const;
-  /// Passes `delivery` to each port that has its channel, or counts a drop if there is none.
-  void write_delivery(Delivery delivery, std::string_view peer_name);
+  /// Passes `delivery` to each port that has its channel, or counts a drop if there is none and
+  /// no operator reads it either.
+  void write_delivery(Delivery delivery, std::string_view peer_name, bool is_relayed = false);
   void handle_event(Event event, std::string_view peer_name);
   /// Ends the selected peer's connection for the ports that name no peers, and starts that of
   /// `peer` if `epoch` is not 0. kOnlyPeer selects none.

@@ -162,9 +162,8 @@ class GatewayDaemon {
             [service = services_[index], list] { service->set_gateway_list(*list); });
       }
     }
-    std::string error = reloader_.get_error();
-    error = error.empty() ? issuer_reloader_.get_error() : error;
-    return {.reload = error.empty() ? list_reloader_.get_error() : error,
+    return {.reload = join_errors(
+                {reloader_.get_error(), issuer_reloader_.get_error(), list_reloader_.get_error()}),
             .saved_ports = context_.channels.ports.get_save_error()};
   }
 

@@ -117,6 +117,7 @@ std::optional<Snapshot> GatewayService::poll_snapshot(TimePoint now) {
   snapshot_.totals = gateway_->get_sampled_totals();
   snapshot_.arrivals = arrivals_;
   snapshot_.robot_totals = gateway_->get_robot_totals();
+  snapshot_.operator_commands = operator_commands_;
   snapshot_.service_states = gateway_->get_service_states();
   return std::exchange(snapshot_, {});
 }
@@ -139,8 +140,12 @@ bool GatewayService::sample_peers(TimePoint now) {
                                gateway_->sample_statistics(peer).value_or(ConnectionStatistics{}),
                                ports_.copy_counters(peer),
                                std::string{relay_.get_lease_holder(peer)}});
+    snapshot_.peers.back().unjoined_paths = gateway_->list_unjoined_paths(peer);
     snapshot_.peers.back().takeover = relay_.get_diagnosis(now, peer);
     snapshot_.peers.back().reported = gateway_->get_reported_counters(peer);
+    if (session.role != PeerRole::robot) {
+      add_operator_report(peer, session, snapshot_.peers.back().reported);
+    }
     snapshot_.peers.back().has_newer_list = gateway_->has_newer_list(peer);
     add_counters(snapshot_.channel_totals, snapshot_.peers.back().channels);
     ++entry;
@@ -152,6 +157,20 @@ bool GatewayService::sample_peers(TimePoint now) {
   snapshot_cursor_ = {};
   add_counters(snapshot_.channel_totals, other_counters_);
   return true;
+}
+
+void GatewayService::add_operator_report(PeerId peer, Session& session,
+                                         const DatagramCounters& reported) {
+  const DatagramCounters previous = std::exchange(session.reported, reported);
+  if (!relay_.is_command_route(peer)) {
+    return;
+  }
+  // The counts are zeros once the connection has ended.
+  arrivals_.missed += reported.missed - std::min(previous.missed, reported.missed);
+  for (std::size_t reason = 0; reason < kRefusalReasonCount; ++reason) {
+    operator_commands_.refused[reason] +=
+        reported.refused[reason] - std::min(previous.refused[reason], reported.refused[reason]);
+  }
 }
 
 bool GatewayService::sample_links() {
@@ -178,19 +197,23 @@ void GatewayService::handle_delivery(const Delivery& delivery) {
     prefetch_values(sessions_, readable_peers_);
     ports_.prefetch_peers(readable_peers_);
   }
-  ++arrivals_.arrived;
   Session& session = find_or_create_session(delivery.peer);
+  arrivals_.arrived += session.role == PeerRole::robot ? 1 : 0;
   if (relay_.handle_delivery(session.role, delivery)) {
-    ports_.write_delivery(delivery, session.name);
+    ports_.write_delivery(delivery, session.name,
+                          relay_.is_channel_relayed(delivery.peer, delivery.channel));
   }
 }
 
 void GatewayService::handle_event(const Event& event) {
   Session& session = find_or_create_session(event.peer);
   session.state.handle_event(event, session.name);
-  arrivals_.handle_event(event);
   if (session.role == PeerRole::robot) {
+    arrivals_.handle_event(event);
     context_.closes->handle_event(event, session.name);
+  } else if (const auto* gap = std::get_if<Gap>(&event.detail);
+             gap != nullptr && relay_.is_command_route(event.peer)) {
+    operator_commands_.missed += gap->count;
   }
   relay_.handle_event(session.role, event);
 }

@@ -67,6 +67,7 @@ class GatewayService final : public Service, public PeerSender {
     std::string name;  ///< From get_qualified_name.
     PeerRole role = PeerRole::robot;
     ConnectionSnapshot state;
+    DatagramCounters reported;  ///< By an operator, as of the latest snapshot.
   };
 
   using SessionOrder = std::set<std::pair<std::string, PeerId>>;
@@ -75,6 +76,8 @@ class GatewayService final : public Service, public PeerSender {
   /// These add one slice to `snapshot_`, and return true if it was the last of its kind.
   bool sample_peers(TimePoint now);
   bool sample_links();
+  /// Counts what a driver has refused to send or has missed, since its previous report.
+  void add_operator_report(PeerId peer, Session& session, const DatagramCounters& reported);
   void handle_delivery(const Delivery& delivery);
   void handle_event(const Event& event);
   Session& find_or_create_session(PeerId peer);
@@ -93,7 +96,9 @@ class GatewayService final : public Service, public PeerSender {
   Snapshot snapshot_;
   SessionOrder::value_type snapshot_cursor_;
   bool is_sampling_links_ = false;
-  ArrivalCounters arrivals_;
+  ArrivalCounters arrivals_;  ///< Of the robots' datagrams.
+  /// The commands that were `missed` or `refused` on the legs of drivers.
+  DatagramCounters operator_commands_;
   TimePoint readiness_time_ = kDistantPast;  ///< When to report the ready channels again.
   /// The counts of removed sessions and of the relay.
   ChannelCounters other_counters_;

@@ -65,6 +65,7 @@ std::string collect_metrics(Reporter& reporter,
   StatusReport report = reporter.get_report(kMaxMetricsAge);
   if (const auto history = close_history.lock()) {
     report.close_times = history->get_close_times();
+    report.recent_robots = history->list_recent_robots();
   }
   return format_metrics(report);
 }

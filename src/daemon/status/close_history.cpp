@@ -8,6 +8,7 @@ namespace mpdgram::daemon {
 namespace {
 
 constexpr const char* kCloseFileName = "robot-closes";
+constexpr const char* kDepartureFileName = "robot-departures";
 constexpr std::size_t kMaxCloseFileSize = 8 << 20;
 
 WallTime read_wall_time() {
@@ -30,8 +31,10 @@ CloseHistory::CloseTimes read_close_times(const std::filesystem::path& path) {
     if (!(fields >> name >> time_ms)) {
       return false;
     }
-    if (const WallTime close_time{WallTime::duration{time_ms}};
-        close_time > wall_time - CloseHistory::kRetention && close_time <= wall_time) {
+    if (time_ms == 0) {  // The connection lasted until the previous process ended.
+      close_times[name] = now;
+    } else if (const WallTime close_time{WallTime::duration{time_ms}};
+               close_time > wall_time - CloseHistory::kRetention && close_time <= wall_time) {
       close_times[name] = now - (wall_time - close_time);
     }
     return true;
@@ -44,11 +47,13 @@ CloseHistory::CloseTimes read_close_times(const std::filesystem::path& path) {
 }
 
 std::string format_close_times(const CloseHistory::CloseTimes& close_times) {
-  std::string text = "# NAME TIME: when each robot closed its connection, in ms since 1970.\n";
+  std::string text = "# NAME TIME: when each robot's connection ended, in ms since 1970, or 0.\n";
   const TimePoint now = io::read_host_time();
   const WallTime wall_time = read_wall_time();
   for (const auto& [name, close_time] : remove_expired_closes(close_times)) {
-    const WallTime time = wall_time - std::chrono::ceil<WallTime::duration>(now - close_time);
+    const WallTime time = close_time == kNever
+                              ? WallTime{}
+                              : wall_time - std::chrono::ceil<WallTime::duration>(now - close_time);
     fmt::format_to(std::back_inserter(text), "{} {}\n", name, time.time_since_epoch().count());
   }
   return text;
@@ -58,19 +63,36 @@ std::string format_close_times(const CloseHistory::CloseTimes& close_times) {
 
 CloseHistory::CloseHistory(const std::filesystem::path& state_directory)
     : file_(state_directory / kCloseFileName, read_close_times(state_directory / kCloseFileName),
-            format_close_times) {}
+            format_close_times),
+      departure_file_(state_directory / kDepartureFileName,
+                      read_close_times(state_directory / kDepartureFileName), format_close_times) {}
 
 void CloseHistory::handle_event(const Event& event, const std::string& robot_name) {
+  const auto save_time = [&](log::StateFile<CloseTimes>& file, TimePoint time) {
+    file.modify_content([&](CloseTimes& times) {
+      times[robot_name] = time;
+      return true;
+    });
+  };
   if (std::holds_alternative<Connected>(event.detail)) {
     file_.modify_content(
         [&](CloseTimes& close_times) { return close_times.erase(robot_name) > 0; });
-  } else if (const auto* reset = std::get_if<Reset>(&event.detail);
-             reset != nullptr && reset->reason == ResetReason::closed_by_peer) {
-    file_.modify_content([&](CloseTimes& close_times) {
-      close_times[robot_name] = io::read_host_time();
-      return true;
-    });
+    save_time(departure_file_, kNever);
+  } else if (const auto* reset = std::get_if<Reset>(&event.detail)) {
+    save_time(departure_file_, io::read_host_time());
+    if (reset->reason == ResetReason::closed_by_peer) {
+      save_time(file_, io::read_host_time());
+    }
   }
+}
+
+std::vector<std::string> CloseHistory::list_recent_robots() const {
+  std::vector<std::string> names;
+  for (const auto& [name, time] :
+       remove_expired_closes(departure_file_.read_content(std::identity{}))) {
+    names.push_back(name);
+  }
+  return names;
 }
 
 CloseHistory::CloseTimes CloseHistory::get_close_times() const {

@@ -14,8 +14,6 @@
 namespace mpdgram::daemon {
 namespace {
 
-constexpr Duration kMaxWorkingLogDelay = std::chrono::seconds{1};
-
 void add_datagram_families(FamilyList& list, const StatusReport& report) {
   ArrivalCounters arrivals;
   for (const auto& snapshot : report.snapshots) {
@@ -97,17 +95,23 @@ void add_host_families(FamilyList& list, const StatusReport& report) {
 void add_gateway_families(FamilyList& list, const StatusReport& report) {
   RobotCounters totals;
   for (const auto& snapshot : report.snapshots) {
+    mpdgram::add_counters(totals.local, {.refused = snapshot->operator_commands.refused});
+    totals.reported.missed += snapshot->operator_commands.missed;
     mpdgram::add_counters(totals.local, snapshot->robot_totals.local);
     mpdgram::add_counters(totals.reported, snapshot->robot_totals.reported);
     totals.list_query_count += snapshot->robot_totals.list_query_count;
+    totals.discard_count += snapshot->robot_totals.discard_count;
   }
+  list.add_family("overload_discards_total", "Packets discarded because they had waited too long.")
+      .add_sample(totals.discard_count);
   list.add_family("list_queries_total",
                   "Queries for the gateway list by robots that received the previous answer.")
       .add_sample(totals.list_query_count);
   list.add_family("commands_sent_total", "Datagrams sent to robots.").add_sample(totals.local.sent);
   list.add_family("commands_refused_total", "Datagrams for connected robots that were refused.")
       .add_samples<RefusalReason>("reason", totals.local.refused);
-  list.add_family("commands_lost_total", "Datagrams that robots have reported as lost or late.")
+  list.add_family("commands_lost_total",
+                  "Datagrams for robots that were lost or late on either leg.")
       .add_sample(totals.reported.missed);
   list.add_family("uplink_refused_total", "Datagrams that connected robots have refused to send.")
       .add_samples<RefusalReason>("reason", totals.reported.refused);
@@ -152,17 +156,6 @@ void add_service_samples(FamilyList& list, wire::ServiceSet services,
   }
 }
 
-/// A service keeps its state while no robot uses it, but the log writers retry on their own.
-gateway::ServiceStates get_service_states(const StatusReport& report) {
-  gateway::ServiceStates states = report.snapshots.front()->service_states;
-  if ((states.used & wire::kLogService) == 0 && report.totals.log_error.empty() &&
-      report.totals.log_delay < kMaxWorkingLogDelay) {
-    states.failing &= ~wire::kLogService;
-    states.working |= wire::kLogService;
-  }
-  return states;
-}
-
 void add_service_families(FamilyList& list, const gateway::ServiceStates& states) {
   list.add_family("service_working", "1 if a service works for most robots, and 0 if it fails.");
   add_service_samples(list, states.working | states.failing, ~states.failing);
@@ -185,7 +178,7 @@ std::string format_metrics(const StatusReport& report) {
   } else if (report.identity.role == DaemonRole::gateway) {
     add_gateway_families(list, report);
     add_zone_families(list, report);
-    add_service_families(list, get_service_states(report));
+    add_service_families(list, report.snapshots.front()->service_states);
     add_fleet_families(list, report);
   } else if (report.identity.role == DaemonRole::console) {
     add_page_families(list, report);

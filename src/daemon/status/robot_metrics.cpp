@@ -2,12 +2,9 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "base/duration_math.h"
-#include "base/peer_name.h"
 #include "core/connection/path_name.h"
-#include "daemon/status/close_history.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -56,21 +53,6 @@ RobotRows build_rows(const StatusReport& report) {
     }
   }
   return rows;
-}
-
-/// Returns the robots that have sent to this gateway recently, and are no longer enrolled.
-std::set<std::string_view> list_revoked_robots(const StatusReport& report) {
-  std::set<std::string_view> names;
-  for (const auto& snapshot : report.snapshots) {
-    for (const LinkUsage& usage : snapshot->link_usage) {
-      if (snapshot->time < usage.change_time + CloseHistory::kRetention &&
-          is_peer_name(usage.robot_name) &&  // An operator's qualified name is none.
-          !report.gateway->enrolled_peers->find_by_name(usage.robot_name)) {
-        names.insert(usage.robot_name);
-      }
-    }
-  }
-  return names;
 }
 
 /// Returns whether each path of a connected robot has a subflow that is not faulty.
@@ -196,8 +178,10 @@ void add_fleet_families(FamilyList& list, const StatusReport& report) {
   list.add_family("enrolled_robots", "Robots in the robots file.")
       .add_sample(report.gateway->enrolled_peers->get_robot_count());
   list.add_family("robot_revoked", "1 if the robot was here in the past hour, and is revoked.");
-  for (const std::string_view robot : list_revoked_robots(report)) {
-    list.add_sample(1, make_labels(robot));
+  for (const std::string& robot : report.recent_robots) {
+    if (!report.gateway->enrolled_peers->find_by_name(robot)) {
+      list.add_sample(1, make_labels(robot));
+    }
   }
   list.add_family("robot_close_age_seconds", "Time since the robot closed its connection itself.");
   for (const auto& [robot, close_time] : report.close_times) {

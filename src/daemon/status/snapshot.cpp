@@ -16,21 +16,29 @@ template <typename Operation>
 void combine_counters(ChannelCounters& target, const ChannelCounters& source, Operation operation) {
   target.received = operation(target.received, source.received);
   target.forwarded = operation(target.forwarded, source.forwarded);
+  target.relayed = operation(target.relayed, source.relayed);
   std::ranges::transform(target.dropped, source.dropped, target.dropped.begin(), operation);
 }
 
 std::vector<std::string> list_removed_paths(const PeerSnapshot& previous,
-                                            const std::vector<PathStatistics>& paths) {
+                                            const PeerSnapshot& peer) {
+  const std::vector<PathStatistics>& paths = peer.connection.paths;
   std::vector<std::string> names;
   const auto add_if_absent = [&](const std::string& name) {
-    if (names.size() + paths.size() <
-            previous.connection.paths.size() + previous.removed_paths.size() &&
-        std::ranges::count(paths, name, &PathStatistics::name) == 0) {
+    if (std::ranges::count(paths, name, &PathStatistics::name) == 0 &&
+        std::ranges::count(names, name) == 0) {
       names.push_back(name);
     }
   };
-  std::ranges::for_each(previous.connection.paths, add_if_absent, &PathStatistics::name);
-  std::ranges::for_each(previous.removed_paths, add_if_absent);
+  const auto add_unless_replaced = [&](const std::string& name) {
+    if (names.size() + paths.size() <
+        previous.connection.paths.size() + previous.removed_paths.size()) {
+      add_if_absent(name);
+    }
+  };
+  std::ranges::for_each(peer.unjoined_paths, add_if_absent);
+  std::ranges::for_each(previous.connection.paths, add_unless_replaced, &PathStatistics::name);
+  std::ranges::for_each(previous.removed_paths, add_unless_replaced);
   return names;
 }
 
@@ -67,9 +75,10 @@ void track_removed_paths(const Snapshot& previous, Snapshot& latest) {
     connections[{peer.name, peer.state.epoch}] = &peer;
   }
   for (PeerSnapshot& peer : latest.peers) {
-    if (const auto entry = connections.find({peer.name, peer.state.epoch});
-        entry != connections.end() && peer.state.is_connected) {
-      peer.removed_paths = list_removed_paths(*entry->second, peer.connection.paths);
+    const auto entry = connections.find({peer.name, peer.state.epoch});
+    if (peer.state.is_connected) {
+      peer.removed_paths =
+          list_removed_paths(entry != connections.end() ? *entry->second : peer, peer);
     }
   }
 }

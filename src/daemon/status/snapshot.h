@@ -64,11 +64,12 @@ struct PeerSnapshot {
   ConnectionStatistics connection;  ///< Without a connection, only `paths` has meaning.
   ChannelCounters channels;
   std::string operator_name;  ///< The holder of the robot's lease, if any.
-  /// The names of the paths that the connection had earlier, such as that of an unplugged modem.
+  /// The names of the paths that the connection had earlier, or that the robot cannot join.
   std::vector<std::string> removed_paths;
   takeover::TakeoverDiagnosis takeover;
   DatagramCounters reported;    ///< On a gateway: see InternalGateway::get_reported_counters.
   bool has_newer_list = false;  ///< On a gateway: see InternalGateway::has_newer_list.
+  std::vector<std::string> unjoined_paths;  ///< Likewise, list_unjoined_paths.
 };
 
 /// A robot that an operator drives or observes.
@@ -108,6 +109,7 @@ struct Snapshot {
   std::vector<PageSnapshot> pages;    ///< Only on a console.
   // Only on a gateway:
   RobotCounters robot_totals;
+  DatagramCounters operator_commands;     ///< Those `missed` or `refused` on the drivers' legs.
   gateway::ServiceStates service_states;  ///< Every worker has the same.
 };
 
@@ -138,8 +140,8 @@ class SnapshotHistory {
 [[nodiscard]] PeerSnapshot extract_gateway_snapshot(Statistics& statistics, std::string name,
                                                     const ConnectionSnapshot& state);
 
-/// Sets `removed_paths` of each peer in `latest` from the snapshot before it. A new path replaces a
-/// removed one, because a modem may return under another name.
+/// Sets `removed_paths` of each peer in `latest` from its `unjoined_paths` and the snapshot before
+/// it. A new path replaces a removed one, because a modem may return under another name.
 void track_removed_paths(const Snapshot& previous, Snapshot& latest);
 
 /// Adds the totals in `part` to `sum`, which also takes the worse state of the two logs.

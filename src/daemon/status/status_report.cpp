@@ -173,6 +173,7 @@ void append_peers(TimePoint now, const SnapshotWindow& window, StatusReport& rep
     }
     if (report.identity.role == DaemonRole::gateway) {
       peer.recent_unread_count =
+          peer.recent_channels.relayed +
           peer.recent_channels
               .dropped[static_cast<std::size_t>(ChannelDropReason::unconfigured_channel)];
     }
@@ -210,7 +211,8 @@ void diagnose_capacity(StatusReport& report) {
   }
 }
 
-void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
+void diagnose_daemon(const Statistics& baseline, std::uint64_t discard_count,
+                     StatusReport& report) {
   const auto report_if = [&]<typename Value>(bool condition, std::string_view format,
                                              const Value& value) {
     if (condition) {
@@ -240,6 +242,8 @@ void diagnose_daemon(const Statistics& baseline, StatusReport& report) {
   const auto overflow_count = totals.socket_receive_drops - baseline.socket_receive_drops;
   report_if(totals.socket_receive_drops > baseline.socket_receive_drops,
             "overload: the kernel dropped {} packets at a full receive buffer", overflow_count);
+  report_if(discard_count > 0,
+            "overload: discarded {} packets that had waited too long for a worker", discard_count);
   DatagramCounters recent = totals.datagrams;
   subtract_counters(recent, baseline.datagrams);
   decltype(recent.dropped) rejections{};
@@ -266,12 +270,15 @@ StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
                       .file_errors = file_errors,
                       .gateway = gateway};
   Statistics baseline_totals;
+  std::uint64_t discard_count = 0;
   std::set<std::thread::id> threads;
   for (const SnapshotWindow& window : windows) {
     threads.insert(window.latest->thread);
     report.snapshot_age = std::max(report.snapshot_age, now - window.latest->time);
     add_totals(report.totals, window.latest->totals);
     add_totals(baseline_totals, window.baseline->totals);
+    discard_count +=
+        window.latest->robot_totals.discard_count - window.baseline->robot_totals.discard_count;
     add_counters(report.channel_totals, window.latest->channel_totals);
     append_peers(now, window, report);
     add_load(window, report.load);
@@ -283,9 +290,14 @@ StatusReport build_status_report(TimePoint now, const DaemonIdentity& identity,
     const double miss_ratio = peer.health == Health::degraded ? get_miss_ratio(peer) : 0;
     return std::tuple{peer.health, -miss_ratio, std::string_view{peer.snapshot->name}};
   });
-  diagnose_daemon(baseline_totals, report);
+  diagnose_daemon(baseline_totals, discard_count, report);
   diagnose_capacity(report);
   return report;
+}
+
+std::string join_errors(std::vector<std::string> errors) {
+  std::erase(errors, std::string{});
+  return fmt::format("{}", fmt::join(errors, "; "));
 }
 
 double get_miss_ratio(const PeerReport& peer) {

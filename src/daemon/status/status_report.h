@@ -29,6 +29,9 @@ struct FileErrors {
   std::string saved_ports;
 };
 
+/// Joins the `errors` of several files, so that none hides another. Empty ones are omitted.
+[[nodiscard]] std::string join_errors(std::vector<std::string> errors);
+
 /// What a gateway's settings and files say.
 struct GatewayDescription {
   gateway::SharedPeerDirectory enrolled_peers;
@@ -75,6 +78,7 @@ struct StatusReport {
   std::optional<GatewayDescription> gateway;
   ResourceAmounts load{};                        ///< The recent one.
   std::map<std::string, TimePoint> close_times;  ///< For a gateway's metrics. See CloseHistory.
+  std::vector<std::string> recent_robots;        ///< Likewise.
 };
 
 [[nodiscard]] StatusReport build_status_report(

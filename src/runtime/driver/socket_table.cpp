@@ -247,7 +247,7 @@ std::size_t SocketTable::receive_batch(endpoint::EndpointCore& core, Entry& entr
   for (std::size_t index = 0; index < packets.size(); ++index) {
     ReceivedPacket& packet = packets[index];
     if (!core.admit_packet(now, packet)) {
-      ++other_drop_count_;
+      ++discard_count_;
       continue;
     }
     if (index + kPrefetchDistance < packets.size()) {
@@ -342,7 +342,7 @@ std::size_t SocketTable::estimate_unsent_bytes(PathId path_id) const {
 }
 
 std::uint64_t SocketTable::count_receive_drops() const {
-  std::uint64_t count = other_drop_count_;
+  std::uint64_t count = other_drop_count_ + discard_count_;
   for (const Entry& entry : entries_) {
     count += entry.socket.get_receive_drop_count();
   }
@@ -351,7 +351,9 @@ std::uint64_t SocketTable::count_receive_drops() const {
 
 void SocketTable::fill_statistics(Statistics& statistics) const {
   statistics.socket_send_errors = send_error_count_;
-  statistics.socket_receive_drops = count_receive_drops();
+  statistics.socket_receive_drops = count_receive_drops() - discard_count_;
+  statistics.datagrams.dropped[static_cast<std::size_t>(DropReason::rate_limited)] +=
+      discard_count_;
   if (capture_ && statistics.state_error.empty()) {
     statistics.state_error = capture_->get_error().value_or(Error{}).message;
   }

@@ -131,8 +131,8 @@ class SocketTable {
   PathId transmit_path_id_{};  ///< Of the latest packet.
   bool has_wakeups_ = true;
   std::uint64_t send_error_count_ = 0;
-  /// Packets dropped under overload, or by sockets that have since been removed.
-  std::uint64_t other_drop_count_ = 0;
+  std::uint64_t other_drop_count_ = 0;  ///< By sockets that have since been removed.
+  std::uint64_t discard_count_ = 0;     ///< Packets that the core did not admit.
 };
 
 }  // namespace mpdgram::driver

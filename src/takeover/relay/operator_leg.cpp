@@ -17,6 +17,8 @@ constexpr RateLimit kRenewalLimit{.events_per_second = 2, .burst_size = 4};
 constexpr std::size_t kMaxRequestSize = 4096;
 /// An operator drives through this gateway until this long after the latest datagram of its robot.
 constexpr Duration kDrivingTimeout = std::chrono::seconds{1};
+/// Outlasts any outage of the operator's leg that its connection survives.
+constexpr Duration kCommandRouteTimeout = std::chrono::seconds{5};
 
 }  // namespace
 
@@ -65,6 +67,9 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
   }
   if (!is_query && !(permissions.may_drive && bind_lease_id(now, request))) {
     request.action = LeaseAction::query;
+  }
+  if (request.action == LeaseAction::renew && request.is_command_route) {
+    command_route_expiry_ = now + kCommandRouteTimeout;
   }
   request.lease_id = permissions.may_drive ? request.lease_id : LeaseId{};
   request.is_supervisor = permissions.may_preempt;

@@ -25,6 +25,9 @@ class OperatorLeg {
   void handle_message(const StreamBatch& message);
   /// Sends `batch` if the connection with `epoch` has room for it. No outcome has any effect.
   void send_observed_batch(Epoch epoch, PeerId robot, RelayBatch batch);
+  [[nodiscard]] bool is_command_route() const {
+    return gateway_.get_time() < command_route_expiry_;
+  }
 
  private:
   /// The robot that a lease ID may command. It never changes.
@@ -60,6 +63,7 @@ class OperatorLeg {
   std::set<std::uint16_t> refused_subchannels_;        ///< Those whose latest batch was refused.
   TimePoint driving_end_time_ = TimePoint::min();      ///< Until then, observed robots yield.
   SendOptions control_options_ = kControlSendOptions;  ///< With the latest request's lifetime.
+  TimePoint command_route_expiry_ = TimePoint::min();
   RateLimiter request_limiter_;
   RateLimiter query_limiter_;
   RateLimiter renewal_limiter_;

@@ -142,6 +142,16 @@ bool Relay::is_channel_open(PeerId robot, ChannelId channel) const {
   return leg == nullptr || leg->is_channel_open(channel);
 }
 
+bool Relay::is_channel_relayed(PeerId robot, ChannelId channel) const {
+  const RobotLeg* const leg = find_value(robot_legs_, robot);
+  return leg != nullptr && leg->is_channel_relayed(channel);
+}
+
+bool Relay::is_command_route(PeerId peer) const {
+  const OperatorLeg* const leg = find_value(operator_legs_, peer);
+  return leg != nullptr && leg->is_command_route();
+}
+
 std::string_view Relay::get_lease_holder(PeerId robot) const {
   const RobotLeg* const leg = find_value(robot_legs_, robot);
   return leg != nullptr ? leg->get_holder_name() : std::string_view{};

@@ -34,6 +34,10 @@ class Relay {
 
   /// Returns false if the lease of `robot` excludes the gateway's applications from `channel`.
   [[nodiscard]] bool is_channel_open(PeerId robot, ChannelId channel) const;
+  /// Returns true if an operator reads `channel` of `robot` through this worker.
+  [[nodiscard]] bool is_channel_relayed(PeerId robot, ChannelId channel) const;
+  /// Returns true if the commands of the operator `peer` take this gateway.
+  [[nodiscard]] bool is_command_route(PeerId peer) const;
   /// Returns the operator whom `robot` last reported as its lease's holder, or an empty string.
   [[nodiscard]] std::string_view get_lease_holder(PeerId robot) const;
   [[nodiscard]] TakeoverDiagnosis get_diagnosis(TimePoint now, PeerId robot) const;

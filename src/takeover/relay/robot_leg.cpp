@@ -68,12 +68,15 @@ RobotLeg::RobotLeg(PeerId peer, RobotConnection& connection, api::InternalGatewa
           [this](const EventRecord& record) { gateway_.record_event(peer_, record); }),
       health_(host, lease_.get_robot_name()) {}
 
-void RobotLeg::handle_datagram(const Delivery& delivery, const StreamHeader& header) {
+bool RobotLeg::is_read_by_holder(ChannelId channel) const {
   const Request* const holder = find_holder_request();
-  const bool is_for_holder =
-      proof_ ? holder != nullptr && holder->get_read_channels()[delivery.channel]
-             : std::ranges::any_of(requests_,
-                                   [this](auto& entry) { return awaits_status(entry.second); });
+  return proof_ ? holder != nullptr && holder->get_read_channels()[channel]
+                : std::ranges::any_of(requests_,
+                                      [this](auto& entry) { return awaits_status(entry.second); });
+}
+
+void RobotLeg::handle_datagram(const Delivery& delivery, const StreamHeader& header) {
+  const bool is_for_holder = is_read_by_holder(delivery.channel);
   if (header.channel != delivery.channel ||
       (!is_for_holder && !observers_.get_channels()[delivery.channel])) {
     return;
@@ -87,9 +90,9 @@ void RobotLeg::handle_datagram(const Delivery& delivery, const StreamHeader& hea
   }
   Delivery relayed = delivery;
   relayed.receipt = delivery.receipt.make_relay_copy();  // Only the holder's leg can settle it.
-  relayed.ends_batch |=
-      is_for_holder &&
-      gateway_.get_time() + holder->operator_rtt + kMinAssemblySlack > delivery.deadline;
+  relayed.ends_batch |= is_for_holder && gateway_.get_time() + find_holder_request()->operator_rtt +
+                                                 kMinAssemblySlack >
+                                             delivery.deadline;
   uplink_.add_datagram(relayed, header.get_substream(),
                        RelayedDatagram{proof_->stream, header, delivery.payload});
 }

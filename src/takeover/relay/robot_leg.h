@@ -51,6 +51,10 @@ class RobotLeg {
   [[nodiscard]] bool is_idle(TimePoint now) const;
   /// Returns true if the robot accepts datagrams of the gateway's applications on `channel`.
   [[nodiscard]] bool is_channel_open(ChannelId channel) const;
+  /// Returns true if the holder, an operator that may become it or an observer reads `channel`.
+  [[nodiscard]] bool is_channel_relayed(ChannelId channel) const {
+    return observers_.get_channels()[channel] || is_read_by_holder(channel);
+  }
   [[nodiscard]] const std::string& get_holder_name() const { return lease_.get_holder_name(); }
   [[nodiscard]] TakeoverDiagnosis get_diagnosis(TimePoint now) const {
     return health_.get_diagnosis(now);
@@ -82,6 +86,7 @@ class RobotLeg {
   [[nodiscard]] const Request* find_request(const std::string& operator_name) const;
   /// Returns null unless the holder of the lease has requested this robot.
   [[nodiscard]] const Request* find_holder_request() const;
+  [[nodiscard]] bool is_read_by_holder(ChannelId channel) const;
   [[nodiscard]] bool may_command(const Request& request) const;
   [[nodiscard]] bool is_moving_here() const {
     return connection_.epoch == 0 && gateway_.has_standby(peer_);
