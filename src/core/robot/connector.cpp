@@ -34,6 +34,8 @@ constexpr Duration kIdleTimeout = 5s;
 /// padding would add to their held batches in the surviving gateway's ingress queue.
 constexpr Duration kMinPaddingDelay = 500ms;
 constexpr Duration kPaddingJitter = 1500ms;
+/// A shorter alarm does not make an operator search.
+constexpr Duration kMinOutageDuration = 100ms;
 constexpr Duration kAnswerMargin = 20ms;
 /// Added to four round trips, in which the Ack of a handshake is sent at least three times.
 constexpr Duration kOpeningMargin = 250ms;
@@ -439,6 +441,9 @@ void Connector::check_standby_gateway(TimePoint now, const endpoint::Session& cu
 void Connector::follow_operator(TimePoint now) {
   const endpoint::Session* standby = permanent_standby_.find_session();
   operator_locator_.observe_sessions(now, sessions_.find_session(current_id_), standby);
+  if (is_alarmed() && now - cause_time_ >= kMinOutageDuration) {
+    operator_locator_.handle_outage(now);
+  }
   if (standby == nullptr || cause_ != SearchCause::none) {
     return;
   }

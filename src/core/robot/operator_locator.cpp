@@ -26,6 +26,8 @@ constexpr Duration kResponderTimeout = 1500ms;
 /// After an outage of its own links, an operator's last searching request arrives up to this long
 /// before its next ordinary one.
 constexpr Duration kMinEvidenceAge = 120ms;
+/// A status and the next request cross both legs, each after up to one tick.
+constexpr Duration kOutageRecoveryTime = 500ms;
 
 OperatorPresence get_presence(const endpoint::Session& standby) {
   return standby.get_connection().get_operator_notice().presence;
@@ -62,6 +64,7 @@ void OperatorLocator::observe_sessions(TimePoint now, const endpoint::Session* c
                                        const endpoint::Session* standby) {
   const auto id = current != nullptr ? std::optional{current->get_id()} : std::nullopt;
   if (std::exchange(current_id_, id) != id) {
+    outage_time_ = kDistantPast;
     restart_queries(now);
   }
   const bool is_absent =
@@ -137,7 +140,7 @@ bool OperatorLocator::is_missing_at(const endpoint::Session& standby) const {
 
 TimePoint OperatorLocator::get_move_time(const endpoint::Session& standby) const {
   return evidence_time_ != kNever && get_presence(standby) == OperatorPresence::searching
-             ? evidence_time_ + kMinEvidenceAge
+             ? std::max(evidence_time_ + kMinEvidenceAge, outage_time_ + kOutageRecoveryTime)
              : kNever;
 }
 

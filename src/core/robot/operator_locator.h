@@ -18,6 +18,9 @@ class OperatorLocator {
   /// Call it after every input to a session. `standby` is the permanent one. Either may be null.
   void observe_sessions(TimePoint now, const endpoint::Session* current,
                         const endpoint::Session* standby);
+  /// Reports that the robot's own gateway is silent. The operator's search is then no evidence
+  /// until it has had the time to hear the robot again.
+  void handle_outage(TimePoint now) { outage_time_ = now; }
   /// Returns the gateway that should have the permanent standby, if `packet` has revealed one.
   [[nodiscard]] std::optional<PeerId> handle_packet(TimePoint now, const ReceivedPacket& packet,
                                                     const wire::PacketView& view);
@@ -51,6 +54,7 @@ class OperatorLocator {
   std::optional<PeerId> responder_;
   /// Since when, without contact, a gateway has said that an operator searches.
   TimePoint evidence_time_ = kNever;
+  TimePoint outage_time_ = kDistantPast;  ///< The latest of the current connection.
   bool is_searching_at_standby_ = false;
   TimePoint replacement_time_ = kNever;
   const GatewayTable& gateways_;

@@ -30,6 +30,8 @@ class HealthMonitor {
   [[nodiscard]] TakeoverHealth get_health() const;
   /// Returns the age bound of a small command after both legs.
   [[nodiscard]] Duration get_command_age() const { return commands_.get_base_age(); }
+  /// Returns true if that age exceeds the lifetime of the latest commands.
+  [[nodiscard]] bool are_commands_late() const { return get_command_age() > commands_.lifetime; }
 
  private:
   struct Interval {

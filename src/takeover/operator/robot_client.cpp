@@ -20,15 +20,20 @@ constexpr Duration kMaxArrivalInterval = 105ms;
 constexpr int kIntervalDecayDivisor = 16;
 /// After this silence, the lifetime of the requests may be too short for the distance.
 constexpr Duration kDistanceTimeout = 1s;
-/// After this silence of a robot whose gateway is unreachable, the operator searches at the others.
+/// After this silence of a robot or of its unreachable gateway, the operator searches.
 constexpr Duration kSearchDelay = 250ms;
 /// After an outage of the operator's own links, all gateways are reachable this soon after the
 /// first.
 constexpr Duration kLinkRecoveryTime = 1500ms;
-/// Longer than a robot with the default lease looks for its operator.
+/// The limit while every gateway is reachable. It is longer than a robot with the default lease
+/// looks for its operator.
 constexpr Duration kMaxSearchDuration = 15s;
 /// A link without traffic for this long knows less of the operator's paths than a busy one.
 constexpr Duration kLinkIdleTimeout = 2s;
+/// In this time, the requests of a search update the round trips of the otherwise idle links.
+constexpr Duration kSlowRouteTimeout = 1s;
+/// A faster link has less than half of the round trip that remains without this margin.
+constexpr Duration kMinRttGain = 20ms;
 /// A blocking reason is logged once it has lasted longer than an ordinary acquisition or failover.
 constexpr Duration kReasonLogDelay = 1s;
 constexpr Duration kReasonLogInterval = 5s;
@@ -430,25 +435,58 @@ bool RobotClient::is_robot_silent(TimePoint now) const {
          now - (interval_count * longest_arrival_interval_) - kFailoverMargin > last_arrival_time_;
 }
 
-bool RobotClient::is_searching(TimePoint now) const {
-  const Takeover* const takeover = find_takeover();
-  const Duration silence = now - last_arrival_time_;
-  if (takeover == nullptr || silence < kSearchDelay ||
-      (events_.get_epoch() != 0 && move_deadline_ == kNever && robot_link_->is_reachable)) {
-    return false;
-  }
-  return takeover->lease.is_querying()
-             ? silence > 2 * kSearchDelay &&
-                   !std::ranges::all_of(context_.links, &Link::is_reachable)
-             : silence < kMaxSearchDuration;
+bool RobotClient::has_reachable_gateway() const {
+  return events_.get_epoch() != 0 && move_deadline_ == kNever && robot_link_->is_reachable;
 }
 
-/// Another gateway must have answered during the silence, which the operator's own links may cause.
+/// A gateway keeps a dead connection for seconds, so a silent robot may already be at another one.
+/// The datagrams of a gateway that no longer receives may keep arriving.
+TimePoint RobotClient::get_search_start(TimePoint now) const {
+  const Takeover* const takeover = find_takeover();
+  if (takeover == nullptr) {
+    return kNever;
+  }
+  TimePoint start = kNever;
+  // Loss on the operator's own links makes any gateway unreachable briefly.
+  for (const Link& link : context_.links) {
+    if (!link.is_reachable) {
+      const bool has_robot = &link == robot_link_ && events_.get_epoch() != 0;
+      start = std::min(start,
+                       std::max(link.reachability_time + kSearchDelay,
+                                has_robot ? kDistantPast : last_arrival_time_ + 2 * kSearchDelay));
+    }
+  }
+  if (takeover->lease.is_querying() || has_reachable_gateway() ||
+      now >= last_arrival_time_ + kMaxSearchDuration) {
+    return start;
+  }
+  return std::min(start, last_arrival_time_ + kSearchDelay);
+}
+
+bool RobotClient::is_faster_link(const Link& link) const {
+  return link.is_reachable &&
+         2 * link.get_status().rtt + kMinRttGain < robot_link_->get_status().rtt;
+}
+
+bool RobotClient::has_faster_link() const {
+  return std::ranges::any_of(context_.links, std::bind_front(&RobotClient::is_faster_link, this));
+}
+
+bool RobotClient::is_searching(TimePoint now) const {
+  return now >= std::min(get_search_start(now), slow_route_time_);
+}
+
+/// Another gateway must have answered during the fault, which the operator's own links may cause.
 bool RobotClient::is_searching_at(TimePoint now, const Link& link) const {
-  const bool is_alternative =
-      link.is_reachable && link.answer_time > last_arrival_time_ + kSearchDelay &&
-      (robot_link_ == nullptr || now > link.reachability_time + kLinkRecoveryTime);
-  return (&link == robot_link_ || is_alternative) && is_searching(now);
+  if (now - kSlowRouteTimeout >= slow_route_time_ && has_reachable_gateway()) {
+    return &link == robot_link_ ? has_faster_link() : is_faster_link(link);
+  }
+  const TimePoint start = get_search_start(now);
+  if (&link == robot_link_) {
+    return now >= start;
+  }
+  return link.is_reachable && link.answer_time > start &&
+         (robot_link_ == nullptr || now > link.reachability_time + kLinkRecoveryTime);
 }
 
 void RobotClient::write_delivery(Direction direction, Delivery delivery) {
@@ -588,6 +626,8 @@ void RobotClient::update_health(TimePoint now) {
   control_options_ = make_control_options(
       now - kDistanceTimeout > last_arrival_time_ ? kMaxLifetime : 2 * health.base_age);
   health = find_takeover() != nullptr ? health : TakeoverHealth{};
+  const bool is_route_slow = is_holder() && monitor_.are_commands_late() && has_faster_link();
+  slow_route_time_ = is_route_slow ? std::min(slow_route_time_, now) : kNever;
   health.has_duplicate = selector_.has_duplicate(now);
   reporter_.update_health(now, health, is_holder());
   if (find_takeover() != nullptr && robot_link_ != nullptr) {

@@ -121,6 +121,13 @@ class RobotClient {
   void end_connection(const Reset& reset);
   void record_arrival(TimePoint now);
   [[nodiscard]] bool is_robot_silent(TimePoint now) const;
+  /// Returns true if the robot is connected to a gateway that answers the operator.
+  [[nodiscard]] bool has_reachable_gateway() const;
+  /// Returns from when the robot may be at a gateway that the operator cannot reach, or kNever.
+  [[nodiscard]] TimePoint get_search_start(TimePoint now) const;
+  /// Returns true if `link` has a much shorter round trip than the robot's.
+  [[nodiscard]] bool is_faster_link(const Link& link) const;
+  [[nodiscard]] bool has_faster_link() const;
   [[nodiscard]] bool is_searching(TimePoint now) const;
   /// Returns OperatorState::is_searching for a request on `link`.
   [[nodiscard]] bool is_searching_at(TimePoint now, const Link& link) const;
@@ -173,6 +180,8 @@ class RobotClient {
   bool is_stream_expected_ = false;
   TimePoint last_arrival_time_;      ///< Of the robot's datagrams, or else of the first request.
   TimePoint silence_time_ = kNever;  ///< When the robot counts as unreachable.
+  /// Since when the commands outlast their lifetime on the robot's link, beside a faster one.
+  TimePoint slow_route_time_ = kNever;
   Duration longest_arrival_interval_{};  ///< Among the recent ones.
 
   HealthMonitor monitor_;

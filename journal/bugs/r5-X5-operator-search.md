@@ -1,0 +1,32 @@
+# An operator did not search for a robot that it could not command
+
+## Found by
+
+A model that checked recorded histories (X5), and one that tested the core with real daemons (core-1, core-5).
+
+## Symptom
+
+| Trigger | Before | After |
+| --- | --- | --- |
+| The robot returns after 17 s, at a gateway that the operator cannot reach | No command ever | 1.4 s |
+| It crashes and returns there at once, or fails over to such a gateway | 4.5 s | 0.7 s |
+| Only the operator's packets to the robot's gateway are lost | 1.1 s | 0.6 s |
+| The operator's round trip to that gateway rises to 400 ms | No command ever | All arrive from 5 s on |
+
+## Cause
+
+`RobotClient::is_searching` needed a silent robot and an unreachable previous gateway, and ended after 15 s.
+
+## Fix
+
+The operator searches while the robot is silent and any gateway is unreachable, from the moment that the robot's gateway is unreachable, and once its commands have outlasted their lifetime
+for a second beside a link with less than half of the round trip. The robot does not return by distance, because the operator's leg counts in [its comparison](../slow-gateways.md).
+
+The first rule also applies during a robot's own coverage gap, and at first moved it afterwards. The robot now ignores a search for 500 ms after such a gap.
+Leaving the requests to the robot's reachable gateway unmarked failed instead: with two gateways, that is the one at which a restarted robot must find the search.
+
+A route that only loses packets is still no reason to search.
+
+## Test
+
+`OperatorRouteTest`. The simulator cannot cut one robot off from one gateway, so the failover has only the restart's test, which takes the same branch.
