@@ -268,8 +268,10 @@ SearchCause Connector::determine_cause(TimePoint now) {
   }
   policy_.handle_service_notice(now, current->get_connection().get_service_notice(), random_);
   const bool has_permanent_standby = permanent_standby_.find_session() != nullptr;
-  const SearchCause cause =
-      policy_.update_cause(now, *current, {handover_.is_active(), has_permanent_standby});
+  // An operator that cannot reach the new gateway never ends its commands through the old one.
+  const bool is_busy = handover_.is_active() &&
+                       !(handover_.awaits_only_operator() && operator_locator_.needs_standby());
+  const SearchCause cause = policy_.update_cause(now, *current, {is_busy, has_permanent_standby});
   const bool lacks_standby =
       needs_permanent_standby(now, *current) && !has_permanent_standby && get_gateways().size() > 1;
   return cause == SearchCause::none && lacks_standby ? SearchCause::precaution : cause;

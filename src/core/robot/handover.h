@@ -34,6 +34,10 @@ class Handover {
   /// Returns true if the old session, which delivers beside the new one, may still have a datagram
   /// of its gateway's applications.
   [[nodiscard]] bool awaits_old_applications() const;
+  /// Returns true if nothing remains but the operator's commands through the old gateway.
+  [[nodiscard]] bool awaits_only_operator() const {
+    return is_overlapping_ && !uplink_hold_.is_active() && !awaits_old_applications();
+  }
   /// Returns true if the latest move's new session exists, and its old one delivers nothing more.
   [[nodiscard]] bool has_old_downlink_ended() const {
     return downlink_end_time_ == kNever && sessions_.find_session(new_id_) != nullptr;
