@@ -9,8 +9,8 @@ A model that checked recorded histories (X5), and one that tested the core with 
 | Trigger | Before | After |
 | --- | --- | --- |
 | The robot returns after 17 s, at a gateway that the operator cannot reach | No command ever | 1.4 s |
-| It crashes and returns there at once, or fails over to such a gateway | 4.5 s | 0.7 s |
-| Only the operator's packets to the robot's gateway are lost | 1.1 s | 0.6 s |
+| It crashes and returns there at once, or fails over to such a gateway | 4.5 s | 0.7 to 0.9 s |
+| Only the operator's packets to the robot's gateway are lost | 1.1 s | 0.9 s |
 | The operator's round trip to that gateway rises to 400 ms | No command ever | All arrive from 5 s on |
 
 ## Cause
@@ -19,11 +19,14 @@ A model that checked recorded histories (X5), and one that tested the core with 
 
 ## Fix
 
-The operator searches while the robot is silent and any gateway is unreachable, from the moment that the robot's gateway is unreachable, and once its commands have outlasted their lifetime
+The operator searches after 500 ms of silence while any gateway is unreachable, 250 ms after the robot's gateway has become unreachable, and once its commands have outlasted their lifetime
 for a second beside a link with less than half of the round trip. The robot does not return by distance, because the operator's leg counts in [its comparison](../slow-gateways.md).
 
 The first rule also applies during a robot's own coverage gap, and at first moved it afterwards. The robot now ignores a search for 500 ms after such a gap.
 Leaving the requests to the robot's reachable gateway unmarked failed instead: with two gateways, that is the one at which a restarted robot must find the search.
+
+Without those two delays, 50% of loss on the operator's own link moved the robot of `PlannedMoveTest.FaultsOfOperatorsOwnLinkMoveNoRobot`.
+In 80 simulated runs with 30 to 80% of such loss there were 3 moves before the fix, 8 without the delays, and 5 with them.
 
 A route that only loses packets is still no reason to search.
 
