@@ -229,8 +229,14 @@ class GapAccountant {
     if (sender.role != history::ProcessRole::operator_station || robot.incarnation == 0) {
       return false;
     }
-    const auto connection = history_.gateway_connections.lower_bound(
-        lifecycle_.get_lifetime({robot.role, robot.index, robot.incarnation - 1}).get_end_time());
+    const history::TrueTime exit_time =
+        lifecycle_.get_lifetime({robot.role, robot.index, robot.incarnation - 1}).get_end_time();
+    const auto times = history_.operator_connection_times.find(sender);
+    if (times == history_.operator_connection_times.end() ||
+        times->second.lower_bound(exit_time) == times->second.upper_bound(datagram.offer_time)) {
+      return true;  // The operator had not learned of this process.
+    }
+    const auto connection = history_.gateway_connections.lower_bound(exit_time);
     const auto* const session = history_.find_session(sender, datagram.offer_time);
     if (session != nullptr && connection != history_.gateway_connections.end() &&
         session->start_time > connection->first + kMaxPreemptionDuration) {

@@ -66,6 +66,8 @@ class TakeoverReader {
       history_.planned_move_times.push_back(time);
     } else if (process_.role == history::ProcessRole::gateway) {
       history_.gateway_connections[time] = process_;
+    } else if (process_.role == history::ProcessRole::operator_station) {
+      history_.operator_connection_times[process_].insert(time);
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -67,6 +68,7 @@ struct TakeoverHistory {
   std::vector<Grant> grants;                                    ///< In order of time.
   std::multimap<history::ProcessId, Session> sessions;  ///< Of each process in order of time.
   std::map<history::TrueTime, history::ProcessId> gateway_connections;
+  std::map<history::ProcessId, std::set<history::TrueTime>> operator_connection_times;
   /// When the robot connected to a gateway while its connection to another was still open.
   std::vector<history::TrueTime> planned_move_times;
   /// When the robot or an operator got a Reset that would stop a dead-man handler.

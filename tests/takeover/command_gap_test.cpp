@@ -53,12 +53,13 @@ class CommandGapTest : public testing::Test {
                                                         .has_application_datagrams = true}));
   }
   /// Receives the closure of the `command_count` commands of `stream`, without the lease ID.
-  void receive_closure(std::string_view name, LeaseId lease_id, std::uint64_t command_count) {
+  void receive_closure(std::string_view name, LeaseId lease_id, std::uint64_t command_count,
+                       InstanceId instance = kInstance) {
     LeaseRequest request{
         .is_supervisor = name == "sue", .command_count = command_count, .name = name};
     request.state.progress = stream.collect_progress(now, true);
     request.state.summary = {
-        get_lease_id_digest(lease_id), get_instance_digest(kInstance), {}, true};
+        get_lease_id_digest(lease_id), get_instance_digest(instance), {}, true};
     receive_message(encode_control_message(request));
   }
 
@@ -170,6 +171,15 @@ TEST_F(CommandGapTest, ClosureCountsAllSubstreamsOfSupervisorThatNeverGotLease) 
     receive_closure("sue", LeaseId{8}, 200);
   }
   EXPECT_EQ(count_gap_datagrams(), 200);
+}
+
+TEST_F(CommandGapTest, CommandsOfSupervisorForPreviousProcessHaveOneGap) {
+  stream.record_batch(now, RouteId{}, {}, 100);
+  now += 1s;
+  for (int count = 0; count < 2; ++count) {
+    receive_closure("sue", LeaseId{8}, 100, InstanceId{4});
+  }
+  EXPECT_EQ(count_gap_datagrams(), 1);
 }
 
 TEST_F(CommandGapTest, ConnectionHasGapsUntilGatewayHasClosedItsApplicationsChannels) {

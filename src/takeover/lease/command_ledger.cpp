@@ -95,13 +95,16 @@ void CommandLedger::insert_command(TimePoint now, const Command& command, Delive
 void CommandLedger::handle_request(TimePoint now, const LeaseRequest& request) {
   const std::optional<CommandSummary>& summary = request.state.summary;
   // Only a supervisor sends commands without a lease.
-  if (summary && request.is_supervisor && request.command_count > 0) {
+  if (summary && request.is_supervisor && request.command_count > 0 && !request.name.empty()) {
     Account& account = find_or_add_account(summary->lease_id_digest);
-    if (!account.term && account.substreams.empty() &&
-        summary->instance_digest != instance_digest_) {
-      account.stream.reset_stream({});  // The previous process may have delivered them.
+    if (account.operator_name.empty()) {
+      account.operator_name = request.name;
+      if (account.substreams.empty() && summary->instance_digest != instance_digest_) {
+        account.stream.reset_stream({});  // The previous process may have delivered them.
+        account.is_restart_unreported = true;
+        report_restart(account, request.command_count);
+      }
     }
-    account.operator_name = account.operator_name.empty() ? request.name : account.operator_name;
   }
   Account* const account = find_own_account(request);
   // Any key with the holder's name knows the digest, and must not make gaps of future commands.
