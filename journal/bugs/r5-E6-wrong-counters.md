@@ -19,7 +19,8 @@ Models that tested the limits, the sender and a pilot deployment.
 ## Fix
 
 1. Discards are `rate_limited`, and a gateway reports them by themselves in its status, in `overload_discards_total` and in `Overloaded`. The load monitor's input is unchanged.
-2. One duplicate of such a packet is not counted, if only one of the two took the subflow's route and the other port is of the same host or came first. It is still dropped.
+2. One duplicate of such a packet is not counted, if it is the first on the subflow's route, or a recent one from another port of that host. It is still dropped.
+   In five runs of real daemons with 50 to 82% loss on one path, the counter fell from between 1 and 5 to 0.
 3. The relay states whether an operator reads the channel. Such datagrams still count as arrivals for the miss ratio.
 
 ## Test

@@ -31,6 +31,20 @@ void add_unjoined_path(const std::string& name, wire::HealthReport& report) {
   }
 }
 
+/// A path that lacks its subflow in only one sample is in an ordinary join, and is not reported.
+void add_unjoined_paths(const ConnectionStatistics& state, const wire::HealthReport& previous,
+                        wire::HealthReport& sample, wire::HealthReport& report) {
+  for (const PathStatistics& path : state.paths) {
+    if (lacks_subflow(path)) {
+      const std::string name = connection::sanitize_path_name(path.name);
+      add_unjoined_path(name, sample);
+      if (std::ranges::count(connection::list_unjoined_paths(previous), name) > 0) {
+        add_unjoined_path(name, report);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<wire::HealthReport> HealthReportBuilder::poll_report(
@@ -45,17 +59,8 @@ std::optional<wire::HealthReport> HealthReportBuilder::poll_report(
   // Without a working path, the report would arrive only after the outage.
   const bool has_working_path =
       std::ranges::count(state.paths, PathStatus::active, &PathStatistics::status) > 0;
-  const std::vector<std::string> unjoined_names = connection::list_unjoined_paths(latest_sample_);
+  add_unjoined_paths(state, latest_sample_, sample, report);
   for (const PathStatistics& path : state.paths) {
-    if (lacks_subflow(path)) {
-      const std::string name = connection::sanitize_path_name(path.name);
-      add_unjoined_path(name, sample);
-      // In only one sample, it is an ordinary join.
-      if (std::ranges::count(unjoined_names, name) > 0) {
-        add_unjoined_path(name, report);
-      }
-      continue;
-    }
     const wire::UplinkFault* const previous = find_fault(latest_sample_, path.subflow_id);
     if (path.status == PathStatus::slow || path.status == PathStatus::lossy) {
       sample.faults.push_back({path.subflow_id, path.status,

@@ -69,8 +69,7 @@ bool ServiceMonitor::admit_offer(TimePoint now, const handshake::MigrationOffer&
     if ((offer.services.failing & working_) == 0) {
       // Only a trial shows that a service has recovered whose readiness did not change.
       const wire::ServiceSet trial_services =
-          offer.services.failing & suspect_ &
-          (first_readiness_time_.load() == kNever ? ~wire::ServiceSet{} : ready_.load());
+          offer.services.failing & suspect_ & get_trial_candidates();
       if (trial_services == 0) {
         return false;
       }

@@ -39,6 +39,9 @@ class ServiceMonitor {
     TimePoint outdated_until = TimePoint::min();
   };
 
+  [[nodiscard]] wire::ServiceSet get_trial_candidates() const {
+    return first_readiness_time_.load() == kNever ? ~wire::ServiceSet{} : ready_.load();
+  }
   void update_states(TimePoint now);
   void update_state(TimePoint now, std::size_t index);
   void apply_readiness(TimePoint now, std::size_t index);

@@ -15,12 +15,10 @@ constexpr PacketNumber kMaxCopyDistance = 16;
 }  // namespace
 
 bool RouteValidator::accept_port_test_copy(const Route& route, PacketNumber number) {
-  // Exactly one of the two packets has taken the current route.
-  const bool is_copy = is_ahead_of_route(number)
-                           ? route == current_.route
-                           : route != current_.route &&
-                                 route.remote.ip == current_.route.remote.ip &&
-                                 number + kMaxCopyDistance > greatest_number_;
+  // The two packets have different routes. A Request leaves no record of its route.
+  const bool is_copy = route == current_.route ? is_ahead_of_route(number)
+                                               : route.remote.ip == current_.route.remote.ip &&
+                                                     number + kMaxCopyDistance > greatest_number_;
   if (!is_copy || number <= greatest_copy_number_) {
     return false;
   }

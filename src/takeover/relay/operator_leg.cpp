@@ -68,9 +68,6 @@ void OperatorLeg::handle_request(const Delivery& delivery, LeaseRequest request)
   if (!is_query && !(permissions.may_drive && bind_lease_id(now, request))) {
     request.action = LeaseAction::query;
   }
-  if (request.action == LeaseAction::renew && request.is_command_route) {
-    command_route_expiry_ = now + kCommandRouteTimeout;
-  }
   request.lease_id = permissions.may_drive ? request.lease_id : LeaseId{};
   request.is_supervisor = permissions.may_preempt;
   request.state.is_searching &= permissions.may_drive;
@@ -117,6 +114,9 @@ bool OperatorLeg::bind_lease_id(TimePoint now, const LeaseRequest& request) {
       bindings_.try_emplace(request.lease_id, LeaseBinding{std::string{request.name}})
           .first->second;
   binding.expiry = now + kParkedRequestTimeout;
+  if (request.action == LeaseAction::renew && request.is_command_route) {
+    command_route_expiry_ = now + kCommandRouteTimeout;
+  }
   return binding.robot_name == request.name;
 }
 
