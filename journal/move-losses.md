@@ -101,6 +101,21 @@ A clean series is partly luck. Nearly this code failed in 3 and 4 of 10,000 roll
 | Seed 31,009,946 | Late packets of a crashed robot count as its answers, so its successor waits. It is a known issue |
 | Seed 31,008,735 | A signed list revokes the robot's gateway, which resets it inside a keyframe |
 
+## What the later losses shared
+
+The losses that were found in release 0.5.0 were not the sender's. In each, a party acted on state that was missing or inferred, although another could have stated it.
+
+| State | Fix |
+| --- | --- |
+| Whether the old gateway has failed, from one silence | [A probe](bugs/r5-K18-slow-path-ends-old-downlink.md) |
+| Whether the observers can follow | [Each gateway counts them](bugs/r5-E5-move-outruns-observer.md) |
+| Whether a gateway still has a parked request | [It answers each refresh](bugs/r5-E5-parked-requests-expire.md) |
+| Whether an idle link reorders | [It inherits that](bugs/r5-E5-idle-link-loses-reordered-datagrams.md) |
+| Which channels a stopped reader holds | [An exact set](bugs/r5-K20-stopped-reader-holds-others.md) |
+
+Two had no relation to moves: [periodic loss](bugs/r5-K21-periodic-loss-passes-for-policer.md), and [large frames on slow legs](bugs/r5-K23-collection-makes-frames-late.md).
+Of 1,500 new seeds of `--observers`, 61,001,072 still lost a datagram in a move, beside messages of 230 kB and 25 ms of jitter. Its scenario did so in 0 of 20 other seeds, and in 1 with release 0.5.0.
+
 ## The relay's known issues of release 0.4.0
 
 | Issue | Today |

@@ -34,6 +34,18 @@ control is lost; why it does so is unknown. These attempts were dropped (losses 
 - With that, apply the downlink's rate to the uplink: 79, 57, 223.
 - Keep the inherited rate when a delay disproves it, or inherit the mean rate: no change.
 
+Two later attempts, with 12 driven robots for 6 s after a drain, in four seeds:
+
+| Variant | Accepted and lost |
+|---|---|
+| Unchanged | 52, 63, 56, 47 |
+| The standby is probed every 100 ms instead of 20 | 32, 39, 45, 35 |
+| With that, the avoidance never ends | 22, 17, 19, 15 |
+| No drain | 4, 6, 5, 11 |
+
+So the probes and the return to the primary cause about a third each, and this primary also loses datagrams without a move. Neither was kept: the first leaves `Handover` fewer samples of every standby's delay,
+and the second ignores the path's priority.
+
 ## Test
 
 `ThrottledPrimaryTest.*`, and the expected failure `OpenThrottledPrimaryIssueTest.DrainLosesNoCommandAt128Kbps`.

@@ -19,6 +19,15 @@ traffic = [{peer = "operator", priority = "high", rate_pps = 40, size_bytes = 10
   EXPECT_EQ(report.get_value("/takeovers/uplink/on_time_ratio"), 1);
 }
 
+TEST(RelayedBatchTest, FrameThatHasTimeForOnlyOneTransmissionUsesBothLegsAtOnce) {
+  const Report report = simulate_parts({R"(duration_s = 6
+warmup_s = 3
+path = [{name = "lte", delay_ms = 25, rate_mbps = 4}]
+operator = [{name = "alice", delay_ms = 25, rate_mbps = 4}]
+traffic = [{peer = "operator", rate_pps = 40, burst = 10, size_bytes = 1200}])"});
+  EXPECT_EQ(report.get_value("/takeovers/uplink/on_time_ratio"), 1);
+}
+
 TEST(RelayedBatchTest, ReorderingOnLoadedOperatorLinkIsNoPolicer) {
   const Report report = simulate_parts({R"(duration_s = 30
 warmup_s = 4

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/duration_math.h"
+
 namespace mpdgram::takeover {
 namespace {
 
@@ -35,6 +37,18 @@ void BatchAssembler::add_datagram(const Delivery& delivery, SubstreamId substrea
   }
 }
 
+Duration BatchAssembler::update_added_delay(TimePoint now, Priority priority, SendRate rate) {
+  IncompleteBatch& incomplete = batches_[static_cast<std::size_t>(priority)];
+  if (incomplete.deliveries.empty()) {
+    incomplete.start_time = now;
+  }
+  const double bit_count = 8.0 * static_cast<double>(incomplete.batch.bytes->count_bytes());
+  return rate.bits_per_second == 0
+             ? Duration{}
+             : std::min(now - incomplete.start_time,
+                        from_seconds(bit_count / static_cast<double>(rate.bits_per_second)));
+}
+
 void BatchAssembler::handle_event(const Event& event) {
   const auto* const gap = std::get_if<Gap>(&event.detail);
   for (IncompleteBatch& batch : batches_) {
@@ -57,7 +71,7 @@ void BatchAssembler::flush_overdue_batches(TimePoint now) {
 }
 
 void BatchAssembler::flush_batch(IncompleteBatch& incomplete) {
-  auto& [substream, deliveries, batch] = incomplete;
+  auto& [substream, deliveries, batch, start_time] = incomplete;
   if (deliveries.empty()) {
     return;
   }

@@ -19,6 +19,9 @@ class BatchAssembler {
 
   /// `message` is what the next leg sends for `delivery`.
   void add_datagram(const Delivery& delivery, SubstreamId substream, const ControlMessage& message);
+  /// Call it before add_datagram. Returns how much later the incomplete batch of `priority` ends on
+  /// a next leg with `rate` than if each of its datagrams had been forwarded at its arrival.
+  [[nodiscard]] Duration update_added_delay(TimePoint now, Priority priority, SendRate rate);
   /// Forwards the batches that have probably lost their ends, judging by `event`.
   void handle_event(const Event& event);
   /// Forwards the incomplete batches that have spent half of their lifetime, because their ends may
@@ -30,6 +33,7 @@ class BatchAssembler {
     SubstreamId substream = 0;
     std::vector<Delivery> deliveries;
     RelayBatch batch;
+    TimePoint start_time;  ///< Set only by update_added_delay.
   };
 
   void flush_batch(IncompleteBatch& incomplete);

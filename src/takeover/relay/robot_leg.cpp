@@ -90,9 +90,12 @@ void RobotLeg::handle_datagram(const Delivery& delivery, const StreamHeader& hea
   }
   Delivery relayed = delivery;
   relayed.receipt = delivery.receipt.make_relay_copy();  // Only the holder's leg can settle it.
-  relayed.ends_batch |= is_for_holder && gateway_.get_time() + find_holder_request()->operator_rtt +
-                                                 kMinAssemblySlack >
-                                             delivery.deadline;
+  if (is_for_holder && !relayed.ends_batch) {
+    const TimePoint now = gateway_.get_time();
+    const Request& holder = *find_holder_request();
+    const Duration delay = uplink_.update_added_delay(now, delivery.priority, holder.operator_rate);
+    relayed.ends_batch = now + holder.operator_rtt + delay + kMinAssemblySlack > delivery.deadline;
+  }
   uplink_.add_datagram(relayed, header.get_substream(),
                        RelayedDatagram{proof_->stream, header, delivery.payload});
 }
