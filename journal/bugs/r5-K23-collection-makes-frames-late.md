@@ -34,7 +34,7 @@ Frames that would fit with under about 25 ms to spare, as in the second and thir
 
 ## Test
 
-`RelayedBatchTest.FrameThatHasTimeForOnlyOneTransmissionUsesBothLegsAtOnce`.
+`RelayedBatchTest.FrameThatHasTimeForOnlyOneTransmissionUsesBothLegsAtOnce`, and the expected failure `OpenRelayIssueTest.FrameWithLittleSlackOnTwoSlowLegsArrivesWhole`.
 
 ## Cost
 

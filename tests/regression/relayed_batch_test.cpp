@@ -4,6 +4,7 @@
 #include <set>
 #include <sstream>
 
+#include "known_issues/expected_failure.h"
 #include "regression/simulation_report.h"
 
 namespace mpdgram::simulator {
@@ -26,6 +27,18 @@ path = [{name = "lte", delay_ms = 25, rate_mbps = 4}]
 operator = [{name = "alice", delay_ms = 25, rate_mbps = 4}]
 traffic = [{peer = "operator", rate_pps = 40, burst = 10, size_bytes = 1200}])"});
   EXPECT_EQ(report.get_value("/takeovers/uplink/on_time_ratio"), 1);
+}
+
+// It needs about 130 of its 150 ms.
+TEST(OpenRelayIssueTest, FrameWithLittleSlackOnTwoSlowLegsArrivesWhole) {
+  const double ratio = simulate_parts({R"(duration_s = 6
+warmup_s = 3
+path = [{name = "lte", delay_ms = 15, rate_mbps = 4}]
+operator = [{name = "alice", delay_ms = 15, rate_mbps = 4}]
+traffic = [{peer = "operator", rate_pps = 100, burst = 25, size_bytes = 1200}])"})
+                           .get_number("/takeovers/uplink/complete_burst_ratio");
+  expect_known_issue("A large frame on two slow legs loses its end", ratio == 1,
+                     fmt::format("{} of the frames are whole", ratio));
 }
 
 TEST(RelayedBatchTest, ReorderingOnLoadedOperatorLinkIsNoPolicer) {
