@@ -27,7 +27,8 @@ Each accepted command is delivered or in a gap, at the robot and at each observe
 | The gateway keeps the last count for observers | It is lost in a failover, and a gateway never learns what a robot has confirmed |
 | One cumulative count per channel over all leases | Smaller statuses, but a new observer cannot tell which part preceded it |
 | The digest only in the closure | Built first. `--operators` seed 65: a supervisor that lost the race kept waiting, and its commands had no gap until it gave up |
-| The robot lists an inherited lease at once | Built first. Over 20 of 200 `--observers` seeds had a gap for all commands before a restart of the robot. It now waits for the holder's first request |
+| The robot lists an inherited lease at once | Built first. Over 20 of 200 `--observers` seeds had a gap for all commands before a restart of the robot. It now marks the lease until the holder's first request, and an observer keeps its position by the digest |
+| A subscription's end stops its gaps | Built first. The promise check found datagrams that were still on their way, delivered without the gaps between them. The next subscription restarts the gaps instead |
 
 ## Bounds
 
@@ -40,5 +41,6 @@ Each accepted command is delivered or in a gap, at the robot and at each observe
 
 ## Costs
 
+In `four-cameras`, the 99th percentile of a camera's latency is 66.6 ms over 16 seeds, against 66.4 ms in 0.5.0. Single seeds range from 62 to 72 ms.
 A request of a takeover grows by about 25 bytes. A status grows by about 25 bytes during a lease and for 10 s after it, and by about 8 per substream of commands.
 A takeover that follows a preempted or failed one of the same robot waits one round trip for that one's closure.
