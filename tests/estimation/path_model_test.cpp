@@ -141,16 +141,20 @@ TEST_F(PathModelTest, PublishedRateStaysBelowShaperWithDeepBucket) {
 }
 
 TEST_F(PathModelTest, SourceThatKeepsBucketNearlyEmptyFindsShaper) {
-  constexpr Duration kFrameInterval = 40ms;
+  constexpr Duration kFrameInterval = 33ms;
   rate = 1.5e6 / 8;
   burst_size = 32e3;
+  packet_size = 1280;
   const TimePoint start_time = now;
-  while (now < start_time + 50s) {
+  for (double unsent_size = 0; now < start_time + 50s;) {
     const double published_rate = 0.8 * model.get_source_rate(now);
     ASSERT_TRUE(now < start_time + 10s || published_rate <= rate) << to_seconds(now - start_time);
-    const double share = std::uniform_real_distribution{0.8, 1.0}(random);
-    const double frame_size = share * published_rate * to_seconds(kFrameInterval);
-    send_trains(1, static_cast<int>(std::lround(frame_size / packet_size)), kFrameInterval);
+    // An encoder at 90% of that rate, with headers and varying frames.
+    const double share = std::uniform_real_distribution{0.87, 1.07}(random);
+    unsent_size += share * published_rate * to_seconds(kFrameInterval);
+    const int packet_count = static_cast<int>(unsent_size / packet_size);
+    unsent_size -= packet_count * packet_size;
+    send_trains(1, packet_count, kFrameInterval);
   }
 }
 
