@@ -15,8 +15,8 @@ Both rules for an unterminated last line were absolute: the update trusted any t
 
 ## Fix
 
-An unterminated, changed entry without a role is invalid if it alone ends in a space, or if its name or key is an observer's. Refusing every final space
-blocked the revocations of a generator that writes empty roles, as a model that tested the fix showed. The watcher keeps a last line with a whole key, unless it is a new
+At a reload, an unterminated, changed entry without a role is invalid if it ends in a space, or if its name or key is an observer's. Only the latter marks the file as truncated.
+Models that tested two earlier rules broke both: refusing every final space blocked the revocations of a generator that writes empty roles, and exempting such files let a new observer drive. The watcher keeps a last line with a whole key, unless it is a new
 operator's without a role. A new key that is cut exactly at its end has the bytes of a valid file without a final line break, so no reader can refuse only that one.
 
 ## Test
@@ -25,4 +25,5 @@ operator's without a role. A new key that is cut exactly at its end has the byte
 
 ## Cost
 
-An operators file that ends in its only driver's key and a space, without a line break, prevents a start.
+A new driver on an unterminated last line that ends in a space waits for the line break. A start has no previous entries, and takes the line as it is, as 0.5.0 did; otherwise
+a file that reloads would prevent the next start.

@@ -19,7 +19,7 @@ is written again, and a new one starts. It also repeats a rewrite that has faile
 nothing can keep a file that somebody else deletes.
 
 A model that tested this fix found that it ended the segment sooner, so that `rm` followed by a restore replaced the finished file with its older copy. The writer now
-also keeps the previous segment open after a rewrite, and writes it again over a copy of another size.
+also keeps the previous segment open after a rewrite, and writes it again over a copy of another size, also at the exit.
 
 ## Test
 

@@ -333,8 +333,8 @@ TEST_F(InvalidPeerFileTest, FileThatEndsWithinAnyLineRevokesNobody) {
 TEST_F(InvalidPeerFileTest, FileThatEndsBeforeRoleMakesNoObserverDriver) {
   const std::string entry = "x " + get_key('x');
   ASSERT_EQ(reload_file("operators", entry + " observer\n" + lines['y']), "abcdefghijklxy");
-  for (const std::string& text : {entry, entry + " ", lines['y'] + entry, lines['y'] + entry + "\t",
-                                  "z " + get_key('x'), "z " + make_public_key() + " "}) {
+  for (const std::string& text :
+       {entry, entry + " ", lines['y'] + entry, lines['y'] + entry + "\t", "z " + get_key('x')}) {
     ASSERT_EQ(reload_file("operators", text).size(), kRobots.size() + 2) << text;
     EXPECT_THAT(reloader->get_error(), HasSubstr("may end before its role"));
     EXPECT_EQ(std::ranges::count(peers, PeerRole::observer, &Peer::role), 1);
@@ -347,8 +347,16 @@ TEST_F(InvalidPeerFileTest, FileThatEndsBeforeRoleMakesNoObserverDriver) {
 TEST_F(InvalidPeerFileTest, FileWithEmptyRolesAndWithoutFinalLineBreakApplies) {
   const std::string entry = "x " + get_key('x') + " ";
   EXPECT_EQ(reload_file("operators", entry), "abcdefghijklx");
-  EXPECT_EQ(reload_file("operators", entry + "\nz " + make_public_key() + " "), "abcdefghijklxz");
   EXPECT_EQ(reloader->get_error(), "");
+  EXPECT_TRUE(
+      load_peers(write_file("robots", join_lines(kRobots)), write_file("operators", entry)));
+}
+
+TEST_F(InvalidPeerFileTest, NewEntryThatMayLackItsRoleWaitsAndBlocksNoRemoval) {
+  const std::string text = "x " + get_key('x') + " \nz " + make_public_key() + " ";
+  EXPECT_EQ(reload_file("operators", text), "abcdefghijklx");
+  EXPECT_THAT(reloader->get_error(), HasSubstr("may end before its role"));
+  EXPECT_EQ(reload_file("operators", text + "\n"), "abcdefghijklxz");
 }
 
 TEST_F(InvalidPeerFileTest, ErrorMessageOfGeneratorRevokesNobody) {

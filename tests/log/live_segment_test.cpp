@@ -115,21 +115,20 @@ TEST_F(LiveSegmentTest, IdleWriterRewritesReplacedOrDeletedSegment) {
 }
 
 TEST_F(LiveSegmentTest, RestoreAfterRewriteLosesNoCommit) {
-  SegmentWriter writer{config};
-  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(0)));
+  std::optional<SegmentWriter> writer{config};
+  ASSERT_TRUE(writer->commit_batch({}, make_delivery_batch(0)));
   const fs::path segment = list_segments().front();
   fs::copy(segment, copy_path);
-  ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(1)));
+  ASSERT_TRUE(writer->commit_batch({}, make_delivery_batch(1)));
   fs::remove(segment);
-  ASSERT_TRUE(writer.commit_batch({}, {}));
-  for (const bool is_idle : {true, false}) {
+  ASSERT_TRUE(writer->commit_batch({}, {}));
+  for (const std::function<void()>& continue_run : std::vector<std::function<void()>>{
+           [&] { writer->retry_writes(); },
+           [&] { EXPECT_TRUE(writer->commit_batch({}, make_delivery_batch(2))); },
+           [&] { writer.reset(); }}) {
     fs::remove(segment);
     fs::copy(copy_path, segment);
-    if (is_idle) {
-      writer.retry_writes();
-    } else {
-      ASSERT_TRUE(writer.commit_batch({}, make_delivery_batch(2)));
-    }
+    continue_run();
     EXPECT_THAT(read_deliveries(), testing::Contains(1));
   }
 }

@@ -28,7 +28,6 @@ struct PeerLine {
   PeerFileKind kind = PeerFileKind::robots;
   TextLine content;  ///< Empty for a previous peer of a file that does not apply.
   Result<Peer> peer;
-  bool may_lack_role = false;
 
   [[nodiscard]] std::string format_location() const {
     return content.number == 0 ? file->path.string()
@@ -64,7 +63,6 @@ class PeerUpdater {
         lines.push_back({&file, kind, line, parse_peer_line(line.text, kind)});
       }
       if (!lines.empty() && may_lack_role(lines.back(), *file.text)) {
-        lines.back().may_lack_role = true;
         lines.back().peer = make_error(
             "the last line may end before its role; if it is complete, add a line break");
       }
@@ -112,21 +110,19 @@ class PeerUpdater {
   }
 
   /// Returns true if `last`, the last line of `text`, may be the start of an observer's entry. An
-  /// entry without a role and without a line break is otherwise valid.
+  /// entry without a role and without a line break is otherwise valid, and so is any at the start.
   [[nodiscard]] bool may_lack_role(const PeerLine& last, std::string_view text) const {
     const std::string_view last_text = get_unterminated_text(text);
-    if (!last.peer || last.peer->role != PeerRole::operator_station || is_unchanged(*last.peer) ||
-        split_content_lines(last_text).empty() || last_text.find('#') != std::string_view::npos) {
+    if (previous_peers_.empty() || !last.peer || last.peer->role != PeerRole::operator_station ||
+        is_unchanged(*last.peer) || split_content_lines(last_text).empty() ||
+        last_text.find('#') != std::string_view::npos) {
       return false;
     }
-    // A generator that writes an empty role ends the lines of all drivers with a space.
-    const auto ends_alone_with = [&](char separator) {
-      return text.ends_with(separator) &&
-             text.find(fmt::format("={}\n", separator)) == std::string_view::npos &&
-             text.find(fmt::format("={}\r", separator)) == std::string_view::npos;
-    };
-    return ends_alone_with(' ') || ends_alone_with('\t') ||
-           std::ranges::count(find_previous_peers(last), PeerRole::observer, &Peer::role) > 0;
+    return text.ends_with(' ') || text.ends_with('\t') || names_observer(last);
+  }
+
+  [[nodiscard]] bool names_observer(const PeerLine& line) const {
+    return std::ranges::count(find_previous_peers(line), PeerRole::observer, &Peer::role) > 0;
   }
 
   [[nodiscard]] std::size_t count_previous_peers(PeerFileKind kind) const {
@@ -168,9 +164,8 @@ class PeerUpdater {
     }
     const std::size_t removal_count = previous_count - listed_peers.size();
     const bool ends_within_entry =
-        last.may_lack_role ||
-        (!split_content_lines(get_unterminated_text(*last.file->text)).empty() &&
-         is_incomplete_peer_line(last.content.text, last.kind));
+        !split_content_lines(get_unterminated_text(*last.file->text)).empty() &&
+        (is_incomplete_peer_line(last.content.text, last.kind) || names_observer(last));
     const std::size_t removal_limit =
         std::clamp<std::size_t>(previous_count / 4, 1, kMaxDoubtfulRemovalCount);
     const auto resembles_entry = [this](const PeerLine& line) {

@@ -30,6 +30,7 @@ SegmentWriter::SegmentWriter(LogConfig config)
 }
 
 SegmentWriter::~SegmentWriter() {
+  protect_previous_file();
   end_segment();
   if (has_failed_ && !unfinished_segments_.empty() &&
       unfinished_segments_.back().end == SegmentEnd::finished) {
