@@ -19,6 +19,8 @@ The search for the cause showed another trigger: a robot that only receives comm
 1. With several paths, only an acknowledgement cancels a robot's alarm.
 2. A packet on a path of over 160 ms RTT counts like one on the fastest working path that is answered at the same time. Keepalives take the faster paths. This replaces the early alarm.
 
+With real daemons, 70 and 600 ms RTT and 0.5% loss, an idle robot reported silence 53 times in 50 s before, and never afterwards.
+
 Ignoring packets on slow paths was not built: a gateway would then notice a robot's failure only by the probes of a metered path, every 5 s.
 The first rule for robots with one path too gained nothing, and an operator with 80% loss moved its robot in 8 instead of 5 of 400 runs.
 
