@@ -11,6 +11,18 @@ namespace {
 /// A source that is not live, such as a file, would otherwise lose frames as fast as it reads them.
 constexpr int kMaxConsecutiveDrops = 3;
 
+/// Trims on GStreamer's thread pool, because the duration grows with the application's heap.
+void schedule_heap_trim(GstElement* element) {
+  static std::atomic<bool> is_pending = false;
+  const auto trim_heap = [](GstElement*, gpointer) {
+    malloc_trim(0);
+    is_pending = false;
+  };
+  if (!is_pending.exchange(true)) {
+    gst_element_call_async(element, trim_heap, nullptr, nullptr);
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<const EncoderInput> EncoderInput::attach(EncoderControl encoder) {
@@ -98,7 +110,7 @@ GstPadProbeReturn EncoderInput::State::handle_frame() {
   // The new threads of a restarted encoder use other arenas of the allocator, which would each keep
   // a freed copy of its buffers.
   if (std::exchange(has_restarted, false)) {
-    malloc_trim(0);
+    schedule_heap_trim(GST_PAD_PARENT(encoder.get_input_pad()));
   }
   detect_bitrate_change();
   if (const std::uint64_t new_bitrate = bitrate.exchange(0); new_bitrate > 0) {

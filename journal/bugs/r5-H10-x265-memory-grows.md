@@ -15,7 +15,8 @@ After 125 changes at 640×360, without the plugin, 63 MiB were in use and 446 Mi
 
 ## Fix
 
-The sink calls `malloc_trim` before the frame that follows a restart of any encoder.
+The sink has GStreamer's thread pool call `malloc_trim` after a restart of any encoder. At first the camera's thread did, and a tester with a fragmented heap
+measured frame intervals of 62 to 119 ms instead of 33.
 
 | Option, on a host with 32 cores | Resident MiB after 125 changes | Remark |
 | --- | --- | --- |
@@ -28,8 +29,8 @@ The other software encoders of the guide grew by under 50 KiB in the last 800 of
 
 ## Test
 
-`test_restarts_of_x265_do_not_grow_the_process`.
+`test_restarts_of_x265_do_not_grow_the_process` and `test_frames_do_not_wait_for_malloc_trim`.
 
 ## Cost
 
-Up to 9 ms on the camera's thread after a restart.
+A thread that allocates in the arena that is being trimmed waits for that.

@@ -7,13 +7,14 @@ import multiprocessing
 import os
 import re
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
 from daemons import Link, wait_until
-from local_clients import ClientGroup
+from local_clients import LIBRARY, ClientGroup
 from pipelines import CAMERA, ENCODER, RAW_CAPS, Gst, Pipelines, Recording
 
 
@@ -646,6 +647,22 @@ def test_restarts_of_x265_do_not_grow_the_process(link, pipelines):
         sender.wait_for_frames(3)
         sizes_mib.append(get_resident_mib())
     assert min(sizes_mib[-5:]) - max(sizes_mib[:5]) < 40
+
+
+def test_frames_do_not_wait_for_malloc_trim(fleet, link, pipelines):
+    library = fleet.directory / "blocking_trim.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], check=True, text=True,
+                   input="""#include <unistd.h>
+                       int malloc_trim(size_t n) { write(2, "trimming", 8); for (;;) pause(); }""")
+    receiver = pipelines.start_receiver(link.gateway)
+    camera = fleet.start_process(
+        "camera", "env", f"LD_PRELOAD={library}", "gst-launch-1.0",
+        f"--gst-plugin-path={LIBRARY.parent / 'gstreamer-1.0'}",
+        *f"{CAMERA} ! x265enc tune=zerolatency speed-preset=ultrafast bitrate=2000 "
+         "! mpdgramsink lifetime=1000 max-bitrate=500".split(),
+        f"socket={link.robot.state_directory}")
+    camera.wait_for_log("trimming")
+    receiver.wait_for_frames(30)
 
 
 def test_x265_follows_a_higher_bit_rate_while_playing(link, pipelines):
