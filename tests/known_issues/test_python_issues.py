@@ -31,6 +31,24 @@ def test_long_cleanup_can_begin_before_the_exception(link: Link) -> None:
     check_promise("end" in steps, "the cleanup was cancelled")
 
 
+@known_issue("AsyncDriver cancels a cleanup of over 7 s")
+def test_cleanup_can_take_longer_than_the_limit(link: Link) -> None:
+    steps = []
+
+    async def run_block() -> None:
+        client = mpdgram.open_client(mpdgram.ClientConfig(socket_path=link.robot.state_directory))
+        async with mpdgram.AsyncDriver(client, on_event=lambda event: 1 / 0) as driver:
+            await asyncio.gather(driver.receive(), return_exceptions=True)
+            steps.append("start")
+            await asyncio.sleep(10)
+            steps.append("end")
+
+    with pytest.raises(ZeroDivisionError):
+        asyncio.run(run_block())
+    assert "start" in steps
+    check_promise("end" in steps, "the cleanup was cancelled")
+
+
 @known_issue("An unread datagram keeps `AsyncDriver` polling")
 def test_expired_datagram_becomes_a_gap_without_receive(tmp_path: Path) -> None:
     with contextlib.closing(LoopbackPair(tmp_path)) as pair:

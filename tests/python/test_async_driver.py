@@ -227,8 +227,10 @@ async def clean_up_after_task_group(driver, pair, clean_up):
 
 
 async def clean_up_after_wait(driver, pair, clean_up):
-    await asyncio.wait([asyncio.create_task(driver.receive())])
+    receiver = asyncio.create_task(driver.receive())
+    await asyncio.wait([receiver])
     await clean_up()
+    assert isinstance(receiver.exception(), ZeroDivisionError)
 
 
 async def clean_up_after_closed_error(driver, pair, clean_up):
@@ -250,9 +252,36 @@ async def clean_up_in_generator(driver, pair, clean_up):
         pass
 
 
+async def call_after_failure(driver, handle_failure):
+    with contextlib.suppress(ZeroDivisionError):
+        await driver.receive()
+    handle_failure()
+
+
+async def clean_up_in_new_task(driver, pair, clean_up):
+    async def start_cleanup():
+        await asyncio.gather(driver.receive(), return_exceptions=True)
+        group.create_task(clean_up())
+
+    async with asyncio.TaskGroup() as group:
+        group.create_task(start_cleanup())
+
+
+async def clean_up_in_control_loop(driver, pair, clean_up):
+    has_failed = asyncio.Event()
+    reader = asyncio.create_task(call_after_failure(driver, has_failed.set))
+    speed = 40
+    while speed > 0:
+        await asyncio.sleep(0.01)
+        speed -= has_failed.is_set()
+    await reader
+    await clean_up()
+
+
 @pytest.mark.parametrize("run_block", [
     clean_up_after_task_group, clean_up_after_wait, clean_up_after_closed_error,
-    clean_up_in_child_task, clean_up_in_generator])
+    clean_up_in_child_task, clean_up_in_generator, clean_up_in_new_task,
+    clean_up_in_control_loop])
 @mock.patch("mpdgram._block_canceller._CLEANUP_TIMEOUT", 0.1)
 @run_in_event_loop
 async def test_exception_in_event_handler_allows_long_cleanup_outside_a_handler(pair, run_block):
@@ -284,7 +313,6 @@ async def test_exception_in_event_handler_ends_polling_loop(pair):
 
 
 @pytest.mark.parametrize("receiver_count", [0, 1])
-@mock.patch("mpdgram._block_canceller._MAX_CLEANUP_TIMEOUT", 2.5)
 @run_in_event_loop
 async def test_exception_in_event_handler_ends_a_later_wait(pair, receiver_count):
     deadline = time.monotonic() + 10

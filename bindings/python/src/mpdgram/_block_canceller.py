@@ -11,8 +11,9 @@ from typing import Any
 
 # The least time in seconds from the failure to the cancellation.
 _CLEANUP_TIMEOUT = 2
-# The time in seconds after which a task that may be cleaning up no longer delays it.
-_MAX_CLEANUP_TIMEOUT = 60
+# The time in seconds after which a task that may be cleaning up no longer delays it. A block that
+# only looks like a cleanup may keep motors running for this long.
+_MAX_CLEANUP_TIMEOUT = 7
 _CHECK_INTERVAL = 0.05
 
 
@@ -59,7 +60,7 @@ class BlockCanceller:
     """Cancels `task`, unless `failure` has reached it.
 
     A cleanup can learn of the failure in many ways, but its task then leaves the `await` at which
-    the failure found it. So the cancellation waits until every task is there again, or has ended.
+    the failure found it, or is new. So the cancellation waits while there is such a task.
     """
 
     def __init__(self, task: asyncio.Task[Any], failure: Exception) -> None:
@@ -69,6 +70,7 @@ class BlockCanceller:
         self._has_cancelled = False
         self._loop = task.get_loop()
         self._positions = {other: _get_position(other) for other in asyncio.all_tasks(self._loop)}
+        self._notified_tasks: set[asyncio.Task[Any]] = set()
         self._deadline = self._loop.time() + _MAX_CLEANUP_TIMEOUT
         self._timer = self._loop.call_later(_CLEANUP_TIMEOUT, self._cancel_task)
 
@@ -78,13 +80,22 @@ class BlockCanceller:
         if task is self._task:
             self._timer.cancel()
         elif task is not None:
-            self._positions[task] = []  # It may clean up anywhere.
+            self._notified_tasks.add(task)
 
     def withdraw_cancellation(self) -> None:
         """Call it when the block exits."""
         self._timer.cancel()
         if sys.version_info >= (3, 11) and self._has_cancelled:
             self._task.uncancel()
+
+    def _may_be_cleaning_up(self) -> bool:
+        # A task that has handled the failure may have told a loop to clean up, which then stays at
+        # its `await`. Unlike `exception`, `get_stack` does not mark an exception as retrieved.
+        if any(not task.done() or not (task.cancelled() or task.get_stack())
+               for task in self._notified_tasks):
+            return True
+        return any(_get_position(task) != self._positions.get(task)
+                   for task in asyncio.all_tasks(self._loop))
 
     def _cancel_task(self) -> None:
         if _is_handling_wrapper(self._task, self._failure):
@@ -93,9 +104,7 @@ class BlockCanceller:
         reached_frames = {frame for frame, _ in traceback.walk_tb(self._failure.__traceback__)}
         if not reached_frames.isdisjoint(self._initial_frames | _get_frames(self._task)):
             return
-        if self._loop.time() < self._deadline and any(
-                not task.done() and _get_position(task) != position
-                for task, position in self._positions.items()):
+        if self._loop.time() < self._deadline and self._may_be_cleaning_up():
             self._timer = self._loop.call_later(_CHECK_INTERVAL, self._cancel_task)
         else:
             self._has_cancelled = self._task.cancel()
