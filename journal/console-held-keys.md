@@ -10,9 +10,15 @@ so the robot kept full throttle ([the bug](bugs/r5-H1-released-key-keeps-driving
 Hold W, and tap A. From then on no key repeats. If another program now grabs the keyboard and W is released, the page gets no event at all: exactly what it gets while W stays held.
 No rule can both drive on in the one case and stop in the other. What remains is to make that case rare, and to limit it.
 
+Later events do not help. In a Chromium window with a listener for every event of `window`, neither a grab nor its end caused one, and `hasFocus` and `:hover` stayed true.
+A key event describes only its own key and the modifiers. A driver who steers afterwards therefore looks the same with and without W.
+
+`tests/known_issues/test_console_issues.py` has both sides as expected failures. A lost release lasts up to 10 s. A key that is held without repeats brakes after 10 s,
+or once the pointer leaves the page, because one click there can start a grab.
+
 ## Options
 
-Only the last one was built. The others fail on the event sequences in the second column.
+Only the last two were built. The others fail on the event sequences in the second column.
 
 | Option | Why it lost |
 | --- | --- |
@@ -23,6 +29,7 @@ Only the last one was built. The others fail on the event sequences in the secon
 | Learn the delay of the first repeat | It only covers a grab within that delay, and brakes wrongly after a change of the setting |
 | Pointer lock, or keyboard lock in full screen | It takes Esc and the buttons from the driver, and does not stop another program's grab |
 | A modifier as a dead man's switch | Its state comes only with an event, so the same silence hides its release |
+| Any key event renews the 10 s of all keys | Built first. A tester lost W and went on steering: full throttle for all 19 s of the run, and again after each press of S |
 | **Evidence, in three grades** | Chosen |
 
 ## The design
@@ -31,14 +38,15 @@ A `keyup` is only lost if input goes elsewhere, and a person causes that with th
 
 | State | A held key lasts |
 | --- | --- |
-| A key repeats | While the repeats continue, with 0.5 s of tolerance. They show that the page has the keyboard, and so would get any `keyup` |
-| Since the key's latest event, the pointer was off the page or cancelled, or a key other than a character was pressed | 1.2 s from that event, which covers the usual delays of a first repeat |
-| Neither | 10 s from the latest key event, with a warning after 7 s. That is the bound's case |
+| Repeats have begun, and stop without a key event | 0.5 s beyond their interval |
+| Since the key's latest event, the pointer has crossed the page's edge or was cancelled, or a function key was pressed. Or the pointer is off the page, and no key repeats | 1.2 s from that event, which covers the usual delays of a first repeat |
+| Otherwise | 10 s from the key's own latest event, with a warning after 7 s. That is the bound's case |
 
-A key that has ended so is *unknown*. The page brakes and names it, until it is pressed or released, or the driver asks for throttle anew. Its repeats do not revive it, so the robot never starts by itself.
-Space makes the throttle keys unknown. Otherwise each press of the brake would extend a stuck key's 10 s, and the robot would set off at its release.
+When one key ends so, all held keys become *unknown*. The page brakes and names them, until each is pressed or released, or the driver asks for throttle anew. Repeats revive none, so the robot never starts by itself.
+Each axis follows only its latest key, so the opposite key ends a lost one for good.
+Space makes the throttle keys unknown. Otherwise a stuck key would start the robot at the brake's release.
 
-The 10 s are a judgement, not a measurement: a driver who steers at all never meets them.
+The 10 s are a judgement, not a measurement: a driver who has steered must press the throttle again within them. Changing between W and the up arrow does that without a dip.
 
 ## Checks
 

@@ -14,14 +14,15 @@ The ratio counted only commands that had an outcome, which a lost one gets last.
 
 ## Fix
 
-A command counts as lost once 650 ms and a round trip have passed without an outcome. The ratio is 0 after ten such commands in a row, and while the robot is unreachable.
+The console passes on loss hints, which follow from the robot's acknowledgements and wait for no disk. The page shows the lower of two ratios: of the commands without a hint
+400 ms and a round trip after they were sent, and of the outcomes so far. It is 0 after ten lost commands in a row, and while the robot is unreachable. A cut downlink shows after 0.7 s.
 
-A first version allowed 150 ms, and raised false alarms. An outcome waits for the group commits of the robot and the gateway: 996 commands on a healthy link took 49 to 564 ms.
-A cut of the downlink alone therefore still takes about 0.9 s to show.
+Two earlier versions counted a late outcome as a loss. A timeout of 150 ms raised false alarms on a healthy link, where outcomes took 49 to 564 ms.
+One of 650 ms did so with an `fdatasync` of 300 ms, as a tester found. With 600 ms, "0% arrive" was in 138 of 148 samples, and is now in none of 151.
 
 ## Test
 
-`test_commands_without_an_outcome_do_not_count_as_arrived`, and the last test of `tests/web/page_input.test.mjs`.
+`test_banner_warns_of_a_cut_downlink`, and the last two tests of `tests/web/page_input.test.mjs`.
 
 ## Cost
 

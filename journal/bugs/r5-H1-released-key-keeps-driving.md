@@ -9,6 +9,8 @@ A model that used the page in a browser window.
 After a browser menu or a drag had taken the `keyup`, every command had full throttle. A double click on Release took the robot again. Ctrl dropped a held brake,
 and a key that was held through a switch of robots, or a stick off its centre, blocked driving without a hint.
 
+A second tester broke the first fix: any key prolonged a lost one, the release of an unknown steering key restored full throttle, and Shift or a resting pointer braked needlessly.
+
 ## Cause
 
 A key counted as held until an event said otherwise, and a doubtful one counted as released. Release and Take over replaced each other in one position.
@@ -23,4 +25,4 @@ A held key needs [continuing evidence](../console-held-keys.md). Without it the 
 
 ## Cost
 
-Driving with two keys needs the pointer on the page. Throttle needs a new press after Space, and a key event every 10 s.
+Throttle needs a new press after Space. Once another key has ended its repeats, it needs the pointer on the page, and a new press within 10 s.

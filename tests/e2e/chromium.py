@@ -101,9 +101,13 @@ class Tab:
         box = wait_until(lambda: self.read_property(f"{selector}:enabled",
                                                     "getBoundingClientRect().toJSON()"),
                          f"{selector} can be clicked")
+        self.click_box(box)
+
+    def click_box(self, box: dict[str, float], click_count: int = 1) -> None:
+        """A `click_count` of 2 is the second click of a double click."""
         for event_type in ("mousePressed", "mouseReleased"):
             self.call_method("Input.dispatchMouseEvent", type=event_type, button="left",
-                             clickCount=1, x=box["x"] + box["width"] / 2,
+                             clickCount=click_count, x=box["x"] + box["width"] / 2,
                              y=box["y"] + box["height"] / 2)
 
     def set_key(self, code: str, is_pressed: bool) -> None:

@@ -201,6 +201,7 @@ def test_old_picture_of_a_slow_pipeline_is_frozen_and_stops_the_commands(
     site = Site(fleet, clients, browser, camera=camera)
     site.paste_grant()
     site.tab.wait_for_text(".camera[data-state=frozen] .frozen-cause", "camera and encoder take 1.")
+    site.tab.wait_for_text(".frozen-cause", "or its timestamps lag")
     site.tab.click_element(".takeover-button")
     site.tab.wait_for_text(".banner", "no live picture")
     assert site.tab.evaluate_script(
@@ -208,9 +209,32 @@ def test_old_picture_of_a_slow_pipeline_is_frozen_and_stops_the_commands(
     assert site.take_commands() == []
 
 
-def test_commands_without_an_outcome_do_not_count_as_arrived(
+def test_mark_of_a_delayed_picture_does_not_flicker(
         fleet: Fleet, clients: ClientGroup, browser: Chromium) -> None:
-    site = Site(fleet, clients, browser)
+    # Each picture is 200 ms old when it appears, and 300 ms when the next one replaces it.
+    camera = CAMERA.replace("framerate=20/1", "framerate=10/1").replace(
+        "! x264enc", "! queue ! identity sync=true ts-offset=100000000 ! x264enc")
+    site = Site(fleet, clients, browser, camera=camera)
+    site.paste_grant()
+    sample_mark = """(async () => {
+        const mark = document.querySelector(".frozen-mark");
+        const samples = new Set();
+        for (let index = 0; index < 60; index++) {
+            await new Promise((resolve) => setTimeout(resolve, 17));
+            samples.add(`${mark.firstChild.textContent} ${getComputedStyle(mark).opacity}`);
+        }
+        return [...samples];
+    })()"""
+    site.tab.wait_for_text(".picture-age", "old")
+    wait_until(lambda: site.tab.evaluate_script(sample_mark) == ["Delayed 1"], "the mark is steady")
+    with site.camera.pause():
+        site.tab.wait_for_text(".frozen-mark", "FROZEN")
+
+
+def test_banner_warns_of_a_cut_downlink(
+        fleet: Fleet, clients: ClientGroup, browser: Chromium) -> None:
+    site = Site(fleet, clients, browser,
+                '[[event]]\nat_s = 0\npath = "modem"\ndirection = "down"\nloss_percent = 100\n')
     site.paste_grant()
     site.take_over_robot()
 
@@ -224,11 +248,8 @@ def test_commands_without_an_outcome_do_not_count_as_arrived(
         return False
 
     clients.wait_until(is_delivery_steady, "the page raises no false alarm")
-    site.tab.evaluate_script("""import("/mpdgram/index.js").then(({Robot}) => {
-        Robot.prototype.send = () => new Promise(() => {});
-    })""")
+    site.emulator.send_signal(signal.SIGUSR1)
     site.tab.wait_for_text(".banner[data-level=bad]", "confirms only 0% of your commands")
-    assert site.tab.read_property(".delivery") == "0% arrive"
 
 
 def test_second_click_of_a_double_click_does_not_undo_the_first(
@@ -236,13 +257,21 @@ def test_second_click_of_a_double_click_does_not_undo_the_first(
     site = Site(fleet, clients, browser)
     site.paste_grant()
     site.take_over_robot()
+    site.tab.evaluate_script("""
+        window.clickCounts = [];
+        document.querySelector(".lease-buttons").addEventListener("click", ({target, detail}) => {
+            if (target.matches("button")) clickCounts.push(detail);
+        })""")
     for button, other_button in [(".release-button", ".takeover-button"),
                                  (".takeover-button", ".release-button")]:
         box = site.tab.read_property(button, "getBoundingClientRect().toJSON()")
-        site.tab.click_element(button)
+        site.tab.click_box(box)
         site.tab.wait_for_text(f"{other_button}:enabled")
+        site.tab.click_box(box, click_count=2)
         other_box = site.tab.read_property(other_button, "getBoundingClientRect().toJSON()")
+        assert site.tab.evaluate_script("clickCounts.splice(0)") == [1]
         assert box["right"] <= other_box["left"] or other_box["right"] <= box["left"]
+    site.tab.wait_for_text(".banner", "You are driving")
 
 
 def test_sign_out_ends_pending_requests_of_every_tab_and_outlasts_a_reload(

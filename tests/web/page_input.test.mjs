@@ -1,82 +1,37 @@
 // The page's keyboard and delivery meter, in virtual time.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-/** Node.js would take the page's files for CommonJS, because no package.json is served with them. */
-function importPageModule(name) {
-  const source = readFileSync(new URL(`../../src/console/page/${name}`, import.meta.url));
-  return import(`data:text/javascript;base64,${source.toString("base64")}`);
-}
+import {
+  advanceTime,
+  importPageModule,
+  KeyboardModel,
+  listeners,
+  NO_REPEATS,
+  pointer,
+  TICK_MS,
+  USUAL_REPEATS,
+} from "./keyboard_model.mjs";
 
-const { Keyboard } = await importPageModule("keyboard.js");
 const { DeliveryMeter } = await importPageModule("delivery_meter.js");
 
-const TICK_MS = 20;
-let time = 0;
-let isPointerOnPage;
-const listeners = {};
-performance.now = () => time;
-globalThis.addEventListener = (type, listener) => (listeners[type] = listener);
-globalThis.document = { documentElement: { matches: () => isPointerOnPage } };
-
-/** As in an operating system, only the key that was pressed last repeats. */
-class KeyboardModel {
-  keyboard = new Keyboard(() => true);
-  isGrabbed = false;
-  #repeats;
-  #repeatingCode = null;
-  #repeatTime = Infinity;
-
-  constructor(repeats) {
-    this.#repeats = repeats;
-    isPointerOnPage = true;
-  }
-
-  pressKey(code, members) {
-    this.#sendEvent("keydown", { code, repeat: false, ...members });
-    this.#repeatingCode = code;
-    this.#repeatTime = time + this.#repeats.delayMs;
-  }
-
-  releaseKey(code) {
-    this.#sendEvent("keyup", { code, repeat: false });
-    this.#repeatTime = code === this.#repeatingCode ? Infinity : this.#repeatTime;
-  }
-
-  /** Returns for how much of `durationMs` the forward axis is not 0. */
-  measureThrottleMs(durationMs) {
-    let throttleMs = 0;
-    for (const endTime = time + durationMs; time < endTime; ) {
-      time += TICK_MS;
-      if (time >= this.#repeatTime) {
-        this.#repeatTime += this.#repeats.intervalMs;
-        this.#sendEvent("keydown", { code: this.#repeatingCode, repeat: true });
-      }
-      this.keyboard.expireKeys();
-      throttleMs += this.keyboard.readAxis("forward") > 0 ? TICK_MS : 0;
-    }
-    return throttleMs;
-  }
-
-  #sendEvent(type, members) {
-    if (!this.isGrabbed) {
-      const key = members.code.replace("Key", "");
-      listeners[type]({ key, timeStamp: time, preventDefault() {}, ...members });
-    }
-  }
-}
-
-const USUAL_REPEATS = { delayMs: 660, intervalMs: 40 };
-const NO_REPEATS = { delayMs: Infinity };
 const DIVERSIONS = {
-  "the pointer leaves": () => (isPointerOnPage = false),
+  "the pointer leaves": () => (pointer.isOnPage = false),
   "a drag starts": () => listeners.pointercancel(),
   "F10 is pressed": (model) => model.pressKey("F10"),
   "Alt is pressed": (model) => model.pressKey("AltLeft", { altKey: true }),
   "the focus is lost": () => listeners.blur(),
 };
+
+function createModelWithLostRelease(repeats) {
+  const model = new KeyboardModel(repeats);
+  model.pressKey("KeyW");
+  model.isGrabbed = true;
+  model.releaseKey("KeyW");
+  model.isGrabbed = false;
+  return model;
+}
 
 for (const repeats of [
   USUAL_REPEATS,
@@ -86,12 +41,34 @@ for (const repeats of [
 ]) {
   test(`throttle is steady beside other keys with ${JSON.stringify(repeats)}`, () => {
     const model = new KeyboardModel(repeats);
-    model.pressKey("KeyW");
-    for (const code of ["KeyA", "KeyD", "Digit1", "KeyQ"]) {
-      assert.equal(model.measureThrottleMs(9000), 9000);
+    for (const code of ["KeyA", "KeyD", "Digit1", "KeyQ", "Shift", "CapsLock"]) {
+      model.pressKey("KeyW");
+      assert.equal(model.measureThrottleMs(2000), 2000);
       model.pressKey(code);
       assert.equal(model.measureThrottleMs(5000), 5000);
       model.releaseKey(code);
+      assert.equal(model.measureThrottleMs(2000), 2000);
+      model.releaseKey("KeyW");
+    }
+  });
+
+  test(`other keys do not prolong a key whose release is lost, with ${JSON.stringify(repeats)}`, () => {
+    const model = createModelWithLostRelease(repeats);
+    let throttleMs = 0;
+    for (const code of ["KeyA", "KeyD", "KeyQ", "KeyA", "KeyD"]) {
+      model.pressKey(code);
+      throttleMs += model.measureThrottleMs(4000);
+      model.releaseKey(code);
+    }
+    assert.ok(throttleMs <= 10_000);
+  });
+
+  test(`a throttle key or the brake ends such a key, with ${JSON.stringify(repeats)}`, () => {
+    for (const code of ["KeyS", "ArrowDown", "ArrowUp", "Space"]) {
+      const model = createModelWithLostRelease(repeats);
+      model.pressKey(code);
+      model.releaseKey(code);
+      assert.equal(model.measureThrottleMs(20_000), 0);
     }
   });
 
@@ -113,7 +90,7 @@ for (const repeats of [
           model.releaseKey("KeyW");
           const throttleMs = model.measureThrottleMs(100);
           model.isGrabbed = false;
-          isPointerOnPage = true;
+          pointer.isOnPage = true;
           assert.ok(throttleMs + model.measureThrottleMs(20_000) <= 1200);
           assert.ok(model.keyboard.listUnknownKeys().includes("W"));
         }
@@ -124,19 +101,46 @@ for (const repeats of [
 
 test("a repeating key needs no pointer, and ends with its repeats", () => {
   const model = new KeyboardModel(USUAL_REPEATS);
-  isPointerOnPage = false;
+  pointer.isOnPage = false;
   model.pressKey("KeyW");
   assert.equal(model.measureThrottleMs(60_000), 60_000);
-  isPointerOnPage = true;
+  pointer.isOnPage = true;
   model.isGrabbed = true;
   assert.ok(model.measureThrottleMs(20_000) <= 560);
+});
+
+test("a turn needs no pointer while a key repeats", () => {
+  for (const codes of [
+    ["KeyW", "KeyA"],
+    ["KeyA", "KeyW"],
+  ]) {
+    const model = new KeyboardModel(USUAL_REPEATS);
+    pointer.isOnPage = false;
+    for (const code of codes) {
+      model.measureThrottleMs(200);
+      model.pressKey(code);
+    }
+    assert.equal(model.measureThrottleMs(5000), 5000);
+    assert.deepEqual(model.keyboard.listUnknownKeys(), []);
+  }
+});
+
+test("the release of an unknown key gives no throttle", () => {
+  const model = new KeyboardModel(USUAL_REPEATS);
+  model.pressKey("KeyA");
+  model.pressKey("KeyW");
+  pointer.isOnPage = false;
+  model.measureThrottleMs(2000);
+  assert.ok(model.keyboard.listUnknownKeys().includes("A"));
+  model.releaseKey("KeyA");
+  assert.equal(model.measureThrottleMs(2000), 0);
 });
 
 test("a key without any evidence ends after a warning, or with the brake", () => {
   const model = new KeyboardModel(NO_REPEATS);
   model.pressKey("KeyW");
   assert.equal(model.measureThrottleMs(7100), 7100);
-  assert.ok(model.keyboard.isExpiryNear());
+  assert.deepEqual(model.keyboard.listExpiringKeys(), ["W"]);
   assert.equal(model.measureThrottleMs(20_000), 2900);
   model.pressKey("KeyW");
   assert.deepEqual(model.keyboard.listUnknownKeys(), []);
@@ -165,21 +169,38 @@ test("a key that was pressed elsewhere gives no throttle, and is named", () => {
   assert.deepEqual(model.keyboard.listUnknownKeys(), ["W"]);
 });
 
-test("overdue commands count as lost until their outcomes arrive", async () => {
+/** Sends `count` commands with `send`, and waits until all are due. */
+async function measureCommands(meter, count, send) {
+  for (let index = 0; index < count; index++) {
+    meter.measureCommand(send, 200);
+    advanceTime(TICK_MS);
+  }
+  advanceTime(200);
+  await Promise.resolve();
+}
+
+test("late outcomes are no loss, and hinted commands are lost until their outcomes", async () => {
   const meter = new DeliveryMeter();
   const resolvers = [];
-  for (let index = 0; index < 50; index++) {
-    await meter.addCommand(Promise.resolve({ outcome: "delivered" }), 200);
-  }
-  for (let index = 0; index < 10; index++, time += TICK_MS) {
-    meter.addCommand(new Promise((resolve) => resolvers.push(resolve)), 200);
-  }
+  const sendSlowly = () => new Promise((resolve) => resolvers.push(resolve));
+  const sendWithHint = (onLossHint) => {
+    onLossHint();
+    return sendSlowly();
+  };
+  await measureCommands(meter, 50, sendSlowly);
   assert.equal(meter.getRatio(), 1);
-  time += 5 * TICK_MS;
+  await measureCommands(meter, 5, sendWithHint);
   assert.equal(meter.getRatio(), 0.9);
-  time += 5 * TICK_MS;
+  await measureCommands(meter, 5, sendWithHint);
   assert.equal(meter.getRatio(), 0);
   resolvers.forEach((resolve) => resolve({ outcome: "unknown", isForwarded: true }));
   await Promise.resolve();
   assert.equal(meter.getRatio(), 1);
+});
+
+test("acknowledged commands that no application reads are lost", async () => {
+  const meter = new DeliveryMeter();
+  await measureCommands(meter, 20, async () => ({ outcome: "unknown" }));
+  await measureCommands(meter, 50, () => new Promise(() => {}));
+  assert.equal(meter.getRatio(), 0);
 });

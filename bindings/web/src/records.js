@@ -9,6 +9,7 @@
  * @typedef {{type: "outcome", firstCommand: number, count: number, firstSequence?: number,
  *   outcome: "delivered" | "refused" | "unknown", reason?: string, isForwarded?: boolean,
  *   epoch?: number}} OutcomeRecord
+ * @typedef {{type: "lossHint", firstCommand: number, count: number}} LossHint
  * @typedef {{type: "close", code: import("./error.js").ErrorCode, message: string}} Close
  *
  * @typedef {{id: number, robot: string, channel: number, captureTime: number, deadline: number}} Item
@@ -22,7 +23,8 @@
  *   | {type: "gap", robot: string, epoch: number, firstSequence: number, count: number}
  *   | {type: "reset", robot: string, epoch: number, reason: string}} RobotRecord
  *
- * @typedef {Challenge | Clock | IdentityRecord | Reply | OutcomeRecord | Close | RobotRecord} Header
+ * @typedef {Challenge | Clock | IdentityRecord | Reply | OutcomeRecord | LossHint | Close
+ *   | RobotRecord} Header
  */
 
 const PREFIX_SIZE = 8;

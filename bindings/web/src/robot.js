@@ -133,10 +133,11 @@ export class Robot {
    * Sends a command, whose lifetime starts now. It never rejects.
    * @param {number} channel
    * @param {Uint8Array} payload
-   * @param {{lifetimeMs?: number, priority?: "high" | "normal" | "low"}} [options]
+   * @param {{lifetimeMs?: number, priority?: "high" | "normal" | "low",
+   *   onLossHint?: () => void}} [options] `onLossHint` reports a probable loss before the outcome.
    * @returns {Promise<Outcome>}
    */
-  send(channel, payload, { lifetimeMs = 150, priority = "normal" } = {}) {
+  send(channel, payload, { lifetimeMs = 150, priority = "normal", onLossHint } = {}) {
     const isValid =
       isChannel(channel) &&
       payload instanceof Uint8Array &&
@@ -150,6 +151,7 @@ export class Robot {
     return this.#session.sendCommand(
       { type: "command", robot: this.name, channel, priority, lifetime: Number(lifetimeMs) },
       payload,
+      onLossHint,
     );
   }
 

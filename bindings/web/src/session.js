@@ -1,5 +1,5 @@
 import { ConsoleClock } from "./clock.js";
-import { ConsoleError } from "./error.js";
+import { callHandler, ConsoleError } from "./error.js";
 import { decodeMessage, encodeMessage } from "./records.js";
 
 /** @import {Header, Item, OutcomeRecord} from "./records.js" */
@@ -33,7 +33,7 @@ export class Session {
   /** @type {Map<number, {resolve: (reply: Header) => void, reject: (error: Error) => void}>} */
   #requests = new Map();
   #requestCount = 0;
-  /** @type {Map<number, (outcome: Outcome) => void>} */
+  /** @type {Map<number, {resolve: (outcome: Outcome) => void, onLossHint?: () => void}>} */
   #commands = new Map();
   #commandCount = 0;
   #messageTime = performance.now();
@@ -92,9 +92,10 @@ export class Session {
   /**
    * @param {object} header
    * @param {Uint8Array} payload
+   * @param {() => void} [onLossHint]
    * @returns {Promise<Outcome>}
    */
-  sendCommand(header, payload) {
+  sendCommand(header, payload, onLossHint) {
     if (this.#socket.readyState !== WebSocket.OPEN) {
       return Promise.resolve({ outcome: "refused", reason: "not_connected" });
     }
@@ -102,7 +103,9 @@ export class Session {
       return Promise.resolve({ outcome: "refused", reason: "would_block" });
     }
     this.sendRecords([{ ...header, captureTime: this.clock.getEarliestTime() }], payload);
-    return new Promise((resolve) => this.#commands.set(this.#commandCount++, resolve));
+    return new Promise((resolve) =>
+      this.#commands.set(this.#commandCount++, { resolve, onLossHint }),
+    );
   }
 
   /**
@@ -138,7 +141,7 @@ export class Session {
     for (const { reject } of this.#requests.values()) {
       reject(error ?? new ConsoleError("disconnected", "the connection was closed"));
     }
-    for (const [commandNumber, resolve] of this.#commands) {
+    for (const [commandNumber, { resolve }] of this.#commands) {
       resolve({ outcome: "unknown", commandNumber });
     }
     this.#handleClose(error);
@@ -166,6 +169,10 @@ export class Session {
         this.#settleRequest(header);
       } else if (header.type === "outcome") {
         this.#settleCommands(header);
+      } else if (header.type === "lossHint") {
+        for (let index = 0; index < header.count; index++) {
+          callHandler(this.#commands.get(header.firstCommand + index)?.onLossHint, undefined);
+        }
       } else if (header.type === "close") {
         this.close(new ConsoleError(header.code, header.message));
       }
@@ -187,11 +194,13 @@ export class Session {
   /** @param {OutcomeRecord} record */
   #settleCommands({ firstCommand, count, firstSequence, outcome, reason, isForwarded, epoch }) {
     for (let index = 0; index < count; index++) {
-      this.#commands.get(firstCommand + index)?.(
-        firstSequence === undefined
-          ? { outcome, reason }
-          : { outcome, isForwarded, epoch, sequence: firstSequence + index },
-      );
+      this.#commands
+        .get(firstCommand + index)
+        ?.resolve(
+          firstSequence === undefined
+            ? { outcome, reason }
+            : { outcome, isForwarded, epoch, sequence: firstSequence + index },
+        );
       this.#commands.delete(firstCommand + index);
     }
   }

@@ -1,3 +1,4 @@
+import { MAX_PICTURE_AGE_MS } from "./camera.js";
 import { BRAKE_COMMAND, Controls, NEUTRAL_COMMAND, readGamepad } from "./controls.js";
 import { DeliveryMeter } from "./delivery_meter.js";
 import { isDialogOpen } from "./dom.js";
@@ -6,11 +7,9 @@ import { isDialogOpen } from "./dom.js";
 /** @import {RobotFeed} from "./robot_feed.js" */
 
 const COMMAND_INTERVAL_MS = 20;
-/** Nobody drives by an older picture. */
-const MAX_PICTURE_AGE_MS = 1000;
 const COMMAND_LIFETIME_MS = 150;
-/** Beyond a round trip, an outcome waits for a read, and up to 250 ms for each of two logs. */
-const OUTCOME_TIMEOUT_MS = COMMAND_LIFETIME_MS + 2 * 250;
+/** Beyond a round trip. On a silent link, a loss hint waits for two overdue reports. */
+const LOSS_HINT_TIMEOUT_MS = 400;
 
 /** Sends commands while the page holds the lease and the person can see and steer the robot. */
 export class CommandLoop {
@@ -70,8 +69,8 @@ export class CommandLoop {
     return names && `Braking: press ${names} again, with the pointer on this page`;
   }
 
-  isKeyExpiryNear() {
-    return this.#controls.keyboard.isExpiryNear();
+  listExpiringKeys() {
+    return this.#controls.keyboard.listExpiringKeys();
   }
 
   /** Returns the share of the latest commands that have arrived, or null. */
@@ -100,6 +99,9 @@ export class CommandLoop {
     }
     this.#isArmed ||=
       command.throttle === 0 && command.steering === 0 && command.buttons.length === 0;
+    if (command.throttle !== 0 && this.#controls.keyboard.listUnknownKeys().length > 0) {
+      this.#isArmed = false; // Otherwise the release of such a key would start the robot.
+    }
     this.#isSending = true;
     this.command = this.getBrakeRemedy() === "" ? command : BRAKE_COMMAND;
     this.#sendCommand(this.command);
@@ -108,10 +110,14 @@ export class CommandLoop {
   /** @param {Command} command */
   #sendCommand(command) {
     const payload = new TextEncoder().encode(JSON.stringify(command));
-    const result = this.#feed.robot.send(this.#channel, payload, {
-      lifetimeMs: COMMAND_LIFETIME_MS,
-      priority: "high",
-    });
-    this.#meter.addCommand(result, OUTCOME_TIMEOUT_MS + this.#feed.getRoundTripMs());
+    this.#meter.measureCommand(
+      (onLossHint) =>
+        this.#feed.robot.send(this.#channel, payload, {
+          lifetimeMs: COMMAND_LIFETIME_MS,
+          priority: "high",
+          onLossHint,
+        }),
+      LOSS_HINT_TIMEOUT_MS + this.#feed.getRoundTripMs(),
+    );
   }
 }

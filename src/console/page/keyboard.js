@@ -25,13 +25,24 @@ const RAMP_DURATION_MS = 400;
 const REPEAT_TOLERANCE_MS = 500;
 /** Between a key's own events, once the page may have missed input. It covers a repeat's delay. */
 const KEY_EVENT_TIMEOUT_MS = 1200;
-/** Between any two key events while no key repeats. */
+/** Between a key's own events in any case. Another key's events do not show that it is held. */
 const SILENCE_TIMEOUT_MS = 10_000;
 const SILENCE_WARNING_MS = 7000;
+/** @type {Partial<Record<Action, string>>} */
+const AXES = { forward: "throttle", reverse: "throttle", left: "steering", right: "steering" };
+
+/**
+ * Returns the member of a command that the key controls, or the number of its button.
+ * @param {string} code
+ */
+function getControl(code) {
+  const action = KEY_ACTIONS.get(code);
+  return action && (AXES[action] ?? action);
+}
 
 /** @param {string} code */
-function isThrottleKey(code) {
-  return KEY_ACTIONS.get(code) === "forward" || KEY_ACTIONS.get(code) === "reverse";
+function getKeyName(code) {
+  return code.replace(/^(Key|Digit)/, "");
 }
 
 export class Keyboard {
@@ -43,10 +54,12 @@ export class Keyboard {
   #newActions = new Set();
   /** @type {KeyboardEvent | null} */
   #latestEvent = null;
-  /** When all keys become unknown, unless another key event arrives. */
-  #expiryTime = Infinity;
+  /** When all keys become unknown, unless the repeats continue or another key event arrives. */
+  #repeatDeadline = Infinity;
+  #repeatTime = -Infinity;
   /** The latest time at which the person's input may have gone elsewhere. */
   #diversionTime = -Infinity;
+  #isPointerOnPage = true;
 
   /**
    * @param {() => boolean} isEnabled Otherwise the keys keep their usual functions.
@@ -63,18 +76,24 @@ export class Keyboard {
     }
   }
 
-  /** Ends each held key that lacks evidence. Call it before reading the keys. */
+  /**
+   * Ends all held keys if one lacks evidence, so that none gives throttle when the braking ends.
+   * Call it before reading the keys.
+   */
   expireKeys() {
     const now = performance.now();
-    if (!document.documentElement.matches(":hover")) {
+    if (document.documentElement.matches(":hover") !== this.#isPointerOnPage) {
+      this.#isPointerOnPage = !this.#isPointerOnPage;
       this.#diversionTime = now;
     }
-    for (const [code, { eventTime }] of this.#heldKeys) {
-      const isUnconfirmed =
-        eventTime <= this.#diversionTime && now - eventTime > KEY_EVENT_TIMEOUT_MS;
-      if (isUnconfirmed || now > this.#expiryTime) {
-        this.#invalidateKeys([code]);
-      }
+    // A pointer outside the page can open a menu at any time, but that would stop the repeats.
+    const mayHaveMenu = !this.#isPointerOnPage && now - this.#repeatTime > KEY_EVENT_TIMEOUT_MS;
+    const hasExpiredKey = [...this.#heldKeys.values()].some(({ eventTime }) => {
+      const isDoubtful = mayHaveMenu || eventTime <= this.#diversionTime;
+      return now - eventTime > (isDoubtful ? KEY_EVENT_TIMEOUT_MS : SILENCE_TIMEOUT_MS);
+    });
+    if (hasExpiredKey || now > this.#repeatDeadline) {
+      this.#invalidateKeys();
     }
   }
 
@@ -100,7 +119,7 @@ export class Keyboard {
 
   /** Returns the names of the keys for which the page must brake. */
   listUnknownKeys() {
-    return [...this.#unknownKeys].map((code) => code.replace(/^(Key|Digit)/, ""));
+    return [...this.#unknownKeys].map(getKeyName);
   }
 
   /** A new request for throttle replaces unknown keys, except a brake that may still be held. */
@@ -110,10 +129,11 @@ export class Keyboard {
     );
   }
 
-  /** Returns true if the held keys will soon expire without another key event. */
-  isExpiryNear() {
-    const silenceMs = performance.now() - (this.#latestEvent?.timeStamp ?? Infinity);
-    return this.#heldKeys.size > 0 && silenceMs > SILENCE_WARNING_MS;
+  /** Returns the names of the held keys that will soon expire without a new press. */
+  listExpiringKeys() {
+    return [...this.#heldKeys]
+      .filter(([, { eventTime }]) => performance.now() - eventTime > SILENCE_WARNING_MS)
+      .map(([code]) => getKeyName(code));
   }
 
   /**
@@ -127,8 +147,10 @@ export class Keyboard {
     if (event.ctrlKey || event.metaKey || event.altKey) {
       this.#invalidateKeys(); // A shortcut can withhold the release of another key.
     } else if (action === undefined) {
-      // Unlike a character, a function key can open a menu.
-      this.#diversionTime = event.key.length === 1 ? this.#diversionTime : performance.now();
+      // Unlike a character or its modifier, a function key can open a menu.
+      if (event.key.length > 1 && event.key !== "Shift" && event.key !== "CapsLock") {
+        this.#diversionTime = performance.now();
+      }
     } else if (isEnabled) {
       event.preventDefault();
       if (event.repeat && !this.#heldKeys.has(code)) {
@@ -146,18 +168,27 @@ export class Keyboard {
    */
   #holdKey(code, action, isRepeat) {
     const eventTime = performance.now();
-    const pressTime = this.#heldKeys.get(code)?.pressTime ?? eventTime;
+    let pressTime = eventTime;
+    // Each control follows only its latest key, so the opposite key ends one whose release is lost.
+    for (const [otherCode, key] of this.#heldKeys) {
+      if (getControl(otherCode) === getControl(code)) {
+        this.#heldKeys.delete(otherCode);
+        pressTime = KEY_ACTIONS.get(otherCode) === action ? key.pressTime : eventTime;
+      }
+    }
     this.#heldKeys.set(code, { pressTime, eventTime });
     if (isRepeat) {
       return;
     }
     this.#newActions.add(action);
     this.#unknownKeys.delete(code);
-    if (isThrottleKey(code)) {
+    if (getControl(code) === "throttle") {
       this.dismissUnknownKeys();
     } else if (action === "brake") {
       // So the brake also ends a key whose release the page has missed without any sign.
-      this.#invalidateKeys([...this.#heldKeys.keys()].filter(isThrottleKey));
+      this.#invalidateKeys(
+        [...this.#heldKeys.keys()].filter((heldCode) => getControl(heldCode) === "throttle"),
+      );
     }
   }
 
@@ -177,9 +208,10 @@ export class Keyboard {
     const timeoutMs =
       event.repeat && previous?.repeat && previous.code === event.code
         ? event.timeStamp - previous.timeStamp + REPEAT_TOLERANCE_MS
-        : SILENCE_TIMEOUT_MS;
+        : Infinity;
     this.#latestEvent = event;
-    this.#expiryTime = performance.now() + timeoutMs;
+    this.#repeatDeadline = performance.now() + timeoutMs;
+    this.#repeatTime = event.repeat ? performance.now() : this.#repeatTime;
   }
 
   #invalidateKeys(codes = [...this.#heldKeys.keys()]) {

@@ -125,8 +125,9 @@ export class RobotView {
       const warning = `the robot confirms only ${Math.floor(100 * ratio)}% of your commands`;
       return { text: `You are driving, but ${warning}`, level };
     }
-    return this.#commands.isKeyExpiryNear()
-      ? { text: "You are driving. Tap any letter, or the robot will brake", level }
+    const names = this.#commands.listExpiringKeys().join(" and ");
+    return names !== ""
+      ? { text: `You are driving. Press ${names} again, or the robot will brake`, level }
       : { text: "You are driving", level: "good" };
   }
 

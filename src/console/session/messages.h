@@ -138,6 +138,12 @@ struct OutcomeNotice {
   OutcomeReport report;
 };
 
+/// See LossHint. Unlike an outcome, it waits for no log.
+struct LossHintNotice {
+  std::uint64_t first_command = 0;
+  std::uint64_t count = 0;
+};
+
 /// What the records that need a receipt have in common. Both times are lower bounds.
 struct ItemHeader {
   ItemId id = 0;
@@ -191,7 +197,7 @@ struct CloseNotice {
 
 using ConsoleRecord =
     std::variant<Challenge, Identity, Reply, ClockNotice, RobotState, GapNotice, ResetNotice,
-                 OutcomeNotice, DatagramItem, FrameItem, StallItem, CloseNotice>;
+                 OutcomeNotice, LossHintNotice, DatagramItem, FrameItem, StallItem, CloseNotice>;
 
 [[nodiscard]] Bytes encode_record(const ConsoleRecord& record);
 

@@ -327,6 +327,11 @@ void PageSession::handle_event(const Event& event, std::string_view robot_name) 
       notice.report.first_send_id = token.index;
       push_outcome(notice);
     }
+  } else if (const auto* const hint = std::get_if<LossHint>(&event.detail)) {
+    if (const auto token = daemon::decode_token(hint->first_token, commands_.get_count());
+        token.sender == kCommandSender) {
+      output_.push_record(LossHintNotice{token.index, hint->count});
+    }
   } else if (const auto* const gap = std::get_if<Gap>(&event.detail)) {
     add_gap(robot, event.epoch, *gap);
     for (auto& [channel, camera] : robot.cameras) {

@@ -134,6 +134,11 @@ struct RecordEncoder {
     return join_record(header);
   }
 
+  Bytes operator()(const LossHintNotice& notice) const {
+    return join_record(
+        {{"type", "lossHint"}, {"firstCommand", notice.first_command}, {"count", notice.count}});
+  }
+
   Bytes operator()(const DatagramItem& item) const {
     Json header = convert_item_header("datagram", item.header);
     header["epoch"] = std::uint64_t{item.epoch};
