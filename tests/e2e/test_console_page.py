@@ -248,8 +248,17 @@ def test_banner_warns_of_a_cut_downlink(
         return False
 
     clients.wait_until(is_delivery_steady, "the page raises no false alarm")
+    site.tab.evaluate_script("""import("/mpdgram/index.js").then(({Robot}) => {
+        const {send} = Robot.prototype;
+        window.hintCount = 0;
+        Robot.prototype.send = function (channel, payload, options) {
+            const onLossHint = () => (hintCount++, options.onLossHint());
+            return send.call(this, channel, payload, {...options, onLossHint});
+        };
+    })""")
     site.emulator.send_signal(signal.SIGUSR1)
     site.tab.wait_for_text(".banner[data-level=bad]", "confirms only 0% of your commands")
+    assert site.tab.evaluate_script("hintCount") > 0
 
 
 def test_second_click_of_a_double_click_does_not_undo_the_first(
