@@ -186,7 +186,7 @@ TEST(OpenSenderIssueTest, LargeFramesReturnAfterDipOfLinkWithHeavyJitter) {
     path = [{name = "a", delay_ms = 15, jitter_ms = 30, rate_mbps = 10}]
     event = [{at_s = 3, until_s = 6, path = "a", rate_mbps = 0.4}])"},
                                                   3);
-  expect_known_issue("Refusals outlast a dip of a link with heavy jitter", ratio >= kPromisedRatio,
+  expect_known_issue("Refusals outlast a dip of a link", ratio >= kPromisedRatio,
                      fmt::format("{:.3f} on time", ratio));
 }
 
