@@ -41,6 +41,6 @@ Each accepted command is delivered or in a gap, at the robot and at each observe
 
 ## Costs
 
-In `four-cameras`, the 99th percentile of a camera's latency is 66.6 ms over 16 seeds, against 66.4 ms in 0.5.0. Single seeds range from 62 to 72 ms.
+In `four-cameras`, the 99th percentile of a camera's latency is 66.6 ms over 16 seeds, against 66.4 ms in 0.5.0. Single seeds range from 61 to 73 ms.
 A request of a takeover grows by about 25 bytes. A status grows by about 25 bytes during a lease and for 10 s after it, and by about 8 per substream of commands.
 A takeover that follows a preempted or failed one of the same robot waits one round trip for that one's closure.

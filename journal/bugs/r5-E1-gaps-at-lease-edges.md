@@ -12,7 +12,7 @@ Found by the models that tested the takeover, the history under faults, and othe
 | A gateway application's datagram was lost as a lease began | The robot suppressed the connection's gaps from its own grant on | The gateway states when its applications' last datagram has left | `LeaseEdgeTest.GatewayDatagramsThatAreLostAsLeaseStartsHaveGaps`, `ConnectionHasGapsUntilGatewayHasClosedItsApplicationsChannels` |
 | An operator missed a channel's first message of an epoch | See below | The robot states the index from which the holder has subscribed | `HolderHasGapForFirstDatagramIfFirstProgressIsLostToo` |
 | The search: a supervisor that waited across a restart of the robot | It had no account at the new process | Each request names its account | `CommandsOfSupervisorThatWaitsAcrossRestartOfRobotHaveGaps`, `CommandsOfSupervisorForPreviousProcessHaveOneGap` |
-| The search: an observer across a restart of the robot | It lost its position in the inherited lease, and counted all earlier commands | It keeps the position | `LeaseKeepsItsGapsAcrossRestartOfRobot` |
+| The search: an observer across a restart of the robot | It lost its position in the inherited lease, and counted all earlier commands | It keeps the position. A new observer starts where the robot states that its process began | `LeaseKeepsItsGapsAcrossRestartOfRobot` |
 
 Until the gateway's statement, about 100 ms after the grant, a command that the robot's leg loses is counted twice, as it is on a robot with an exempt channel.
 

@@ -251,6 +251,7 @@ struct LeaseProgress {
   std::uint64_t lease_id_digest = 0;
   std::vector<SubstreamProgress> progress;
   /// The lease is of the previous process, and no request has said which commands that one has had.
+  /// Afterwards, SubstreamProgress::holder_start is the first index that it cannot have had.
   bool has_unknown_start = false;
   wire::UnknownFields unknown_fields;
 

@@ -356,8 +356,8 @@ TEST(RobotStreamTest, LeaseKeepsItsGapsAcrossRestartOfRobot) {
   receive_status(InstanceId{6}, {0, 77, {{get_substream_id(1), 104}}});
   EXPECT_EQ(gap_count, 4);
   receive_status(InstanceId{7}, {0, 88, {}, true});
-  receive_status(InstanceId{7}, {0, 88, {{get_substream_id(1), 200}}});
-  EXPECT_EQ(gap_count, 4);
+  receive_status(InstanceId{7}, {0, 88, {{get_substream_id(1), 200, 0, 190}}});
+  EXPECT_EQ(gap_count, 14);
 }
 
 TEST_F(StreamTest, RandomRoutesAndLossesDeliverExactlyWhatArrivesInOrder) {

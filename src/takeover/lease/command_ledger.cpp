@@ -30,7 +30,8 @@ void CommandLedger::Account::record_progress(SubstreamId id, std::uint64_t expir
   end = std::max(end, known.get_end());
   expired_end =
       std::max({expired_end, known.expired_end, end - std::min<std::uint64_t>(end, UINT32_MAX)});
-  known = {id, expired_end, static_cast<std::uint32_t>(end - expired_end)};
+  known = {id, expired_end, static_cast<std::uint32_t>(end - expired_end),
+           known.holder_start.value_or(0)};
 }
 
 void CommandLedger::Account::expire_commands(TimePoint now) {
@@ -40,7 +41,7 @@ void CommandLedger::Account::expire_commands(TimePoint now) {
   deadline.reset();
   update_time = now;
   for (auto& [id, entry] : substreams) {
-    entry = {id, entry.get_end()};
+    entry = {id, entry.get_end(), 0, entry.holder_start};
     stream.handle_progress(now, {&entry, 1});
   }
 }
@@ -113,7 +114,11 @@ void CommandLedger::handle_request(TimePoint now, const LeaseRequest& request) {
     return;
   }
   account->update_time = now;
-  account->has_unknown_start = false;
+  if (std::exchange(account->has_unknown_start, false)) {
+    for (const SubstreamProgress& entry : request.state.progress) {
+      account->substreams[entry.substream].holder_start = entry.get_end();
+    }
+  }
   if (summary && summary->is_closure) {
     report_restart(*account, request.command_count);
   }

@@ -46,8 +46,11 @@ void RobotStream::handle_status(TimePoint now, const LeaseStatus& status,
     }
     LeaseCommands& commands = find_or_add_commands(now, std::uint64_t{lease.term} + 1);
     commands.lease_id_digest = lease.lease_id_digest;
-    if (!lease.has_unknown_start) {
-      commands.handle_progress(now, lease.progress, command_channels_);
+    if (lease.has_unknown_start) {
+      commands.early_channels = command_channels_;
+    } else {
+      commands.handle_progress(now, lease.progress, command_channels_,
+                               commands.early_channels == command_channels_);
     }
   }
 }

@@ -41,6 +41,7 @@ class RobotStream {
 
     TimePoint update_time;
     std::uint64_t lease_id_digest = 0;  ///< 0 until a status has listed the lease.
+    ChannelSet early_channels;          ///< Those that were expected while its start was unknown.
   };
 
   void start_instance(const LeaseStatus& status);
