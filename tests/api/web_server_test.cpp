@@ -2,6 +2,7 @@
 
 #include "console/server/web_server.h"
 
+#include <malloc.h>
 #include <sys/socket.h>
 
 #include <future>
@@ -113,6 +114,32 @@ TEST_F(WebServerTest, AcceptsLargeCookiesAndExplainsItsLimit) {
   EXPECT_THAT(request_with_cookie(WebServer::kMaxRequestSize - 100), StartsWith("HTTP/1.1 200"));
   EXPECT_THAT(request_with_cookie(std::size_t{4} * WebServer::kMaxRequestSize),
               StartsWith("HTTP/1.1 431"));
+}
+
+TEST_F(WebServerTest, LimitsAHeaderWhoseLinesEndOneByteBeforeEachRead) {
+  std::string request = "GET / HTTP/1.1\r\n";
+  while (request.size() < std::size_t{4} * WebServer::kMaxRequestSize) {
+    request += "a: ";
+    request += std::string(509 - request.size() % 512, 'v') + "\r\n";
+  }
+  EXPECT_THAT(read_until(send_request(request + "\r\n"), "\r\n"), StartsWith("HTTP/1.1 431"));
+}
+
+TEST_F(WebServerTest, ReleasesTheHeaderAfterTheUpgrade) {
+  constexpr std::size_t kClientCount = 20;
+  std::string request{kUpgradeRequest.substr(0, kUpgradeRequest.size() - 2)};
+  while (request.size() < WebServer::kMaxRequestSize - 100) {
+    request += "a:\r\n";
+  }
+  request += "\r\n";
+  std::vector<io::FileDescriptor> clients;
+  const std::size_t heap_size = mallinfo2().uordblks;
+  while (clients.size() < kClientCount) {
+    clients.push_back(send_request(request));
+    ASSERT_THAT(read_until(clients.back(), "\r\n\r\n"), StartsWith("HTTP/1.1 101"));
+  }
+  ASSERT_THAT(exchange_message(clients.back()), EndsWith("ping"));
+  EXPECT_LT(mallinfo2().uordblks, heap_size + kClientCount * WebServer::kMaxRequestSize);
 }
 
 }  // namespace

@@ -39,6 +39,8 @@ using TlsSocket = asio::ssl::stream<Socket>;
 using TlsContext = std::shared_ptr<asio::ssl::context>;
 
 constexpr std::size_t kMaxPemSize = std::size_t{1} << 20U;
+constexpr std::size_t kReadSize = 4096;
+constexpr std::string_view kHeaderEnd = "\r\n\r\n";
 constexpr int kMaxUnsentBytes = 16 * 1024;
 constexpr std::chrono::seconds kCloseTimeout{1};
 /// Bounds the processor time of handshakes, and the retries while no descriptor is left.
@@ -131,9 +133,7 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
         inner_executor_(inner_executor),
         stream_(std::forward<decltype(stream_arguments)>(stream_arguments)...),
         executor_(stream_.get_executor()),
-        timer_(executor_) {
-    parser_.header_limit(WebServer::kMaxRequestSize);
-  }
+        timer_(executor_) {}
 
   void start() {
     post_task([this] {
@@ -196,28 +196,54 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
     });
   }
 
+  /// Beast's parser bounds neither a header that arrives in parts nor the memory of its fields. So
+  /// it gets only a whole header, and exists only in answer_request.
   void read_request() {
-    http::async_read(stream_.next_layer(), buffer_, parser_,
-                     [self = this->shared_from_this()](error_code error, std::size_t /*size*/) {
-                       if (error == http::error::header_limit) {
-                         self->write_response(
-                             {HttpStatus::header_too_large,
-                              "The request's header is too large. Delete this site's cookies.\n"},
-                             &Connection::discard_input);
-                       } else {
-                         self->continue_with (&Connection::answer_request)(error);
-                       }
-                     });
+    const std::size_t size = std::min(WebServer::kMaxRequestSize - buffer_.size(), kReadSize);
+    stream_.next_layer().async_read_some(
+        buffer_.prepare(size),
+        [self = this->shared_from_this()](error_code error, std::size_t read_size) {
+          self->buffer_.commit(read_size);
+          self->continue_with (&Connection::check_request)(error);
+        });
+  }
+
+  [[nodiscard]] std::string_view get_input() const {
+    return {static_cast<const char*>(buffer_.data().data()), buffer_.size()};
+  }
+
+  void check_request() {
+    const std::string_view input = get_input();
+    const std::size_t start = input.size() - std::min(input.size(), kReadSize + kHeaderEnd.size());
+    // The parser refuses other protocols, such as TLS, whose clients would wait for the timeout.
+    if (input.find(kHeaderEnd, start) != std::string_view::npos ||
+        input.find('\0', start) != std::string_view::npos) {
+      answer_request();
+    } else if (input.size() < WebServer::kMaxRequestSize) {
+      read_request();
+    } else {
+      write_response({HttpStatus::header_too_large,
+                      "The request's header is too large. Delete this site's cookies.\n"},
+                     &Connection::discard_input);
+    }
   }
 
   /// Closing the socket with unread input would reset the connection, and discard the response.
   void discard_input() {
-    stream_.next_layer().async_read_some(buffer_.prepare(WebServer::kMaxStrangerMessageSize),
+    stream_.next_layer().async_read_some(buffer_.prepare(kReadSize),
                                          continue_with(&Connection::discard_input));
   }
 
   void answer_request() {
-    const auto& request = parser_.get();
+    http::request_parser<http::empty_body> parser;
+    parser.header_limit(WebServer::kMaxRequestSize);
+    error_code error;
+    parser.put(buffer_.data(), error);
+    if (error) {
+      end_connection(error.message());
+      return;
+    }
+    const auto& request = parser.get();
     const auto to_view = [](auto text) { return std::string_view{text.data(), text.size()}; };
     const HttpResponse response = route_request(
         {to_view(request.method_string()), to_view(request.target()),
@@ -229,6 +255,7 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
       stream_.read_message_max(WebServer::kMaxStrangerMessageSize);
       stream_.control_callback([this](auto... /*frame*/) { count_control_frame(); });
       stream_.async_accept(request, continue_with(&Connection::open_handler));
+      buffer_ = {};
       return;
     }
     write_response(response, &Connection::finish);
@@ -244,7 +271,8 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
     }
     response_.keep_alive(false);
     response_.content_length(body.size());
-    response_.body() = parser_.get().method() == http::verb::head ? std::string_view{} : body;
+    response_.body() = {body.data(), get_input().starts_with("HEAD ") ? 0 : body.size()};
+    buffer_ = {};
     http::async_write(stream_.next_layer(), response_, continue_with(next_step));
   }
 
@@ -323,8 +351,7 @@ class Connection final : public WebSocket, public std::enable_shared_from_this<C
   const Socket::executor_type executor_;
   asio::steady_timer timer_;
   beast::flat_buffer buffer_;
-  http::request_parser<http::empty_body> parser_;
-  http::response<http::string_body> response_;
+  http::response<http::span_body<const char>> response_;
   std::unique_ptr<SocketHandler> handler_;
   std::deque<std::vector<std::byte>> messages_;  ///< The first is being written.
   RateLimiter control_frames_;
