@@ -128,6 +128,21 @@ TEST_F(DrivingTest, NarrowerGrantEndsOnlyTheAccessThatItForbids) {
               HasSubstr("does not cover"));
 }
 
+TEST_F(SessionTest, WiderGrantResumesTheObservationsThatThePageHasNotEnded) {
+  request_access("observe", "sf-1");
+  request_access("observe", "sf-2");
+  Grant grant = make_page_grant();
+  grant.robot_patterns = {"la-*"};
+  send_record(make_proof(grant));
+  EXPECT_EQ(take_records("state").back()["state"]["observation"], "pending");
+  request_access("unobserve", "sf-2");
+  EXPECT_EQ(take_records("state").back()["state"]["observation"], "none");
+  send_record(make_proof(make_page_grant()));
+  EXPECT_EQ(accesses["sf-1"].observation, AccessState::active);
+  EXPECT_EQ(accesses["sf-2"].observation, AccessState::none);
+  EXPECT_EQ(take_records("state").back().dump().find("does not cover"), std::string::npos);
+}
+
 TEST_F(SessionTest, EndsAPageThatRequestsMoreThanItReads) {
   rules.robot_names.assign(kMaxListedRobotCount, "sf-" + std::string(60, 'x'));
   const Json proof = make_proof(make_page_grant());

@@ -95,8 +95,9 @@ void PageSession::handle_record(const Proof& proof) {
   }
   authorization_ = std::move(*renewal);
   update_grant_deadline();
+  end_forbidden_access();  // First, because a gateway refuses a release under the new grant.
   host_.renew_credential(authorization_.credential);
-  end_forbidden_access();
+  resume_observations();
   output_.push_record(make_identity(host_.get_rules(), authorization_));
 }
 
@@ -116,7 +117,21 @@ void PageSession::end_forbidden_access() {
         continue;
       }
       if (const auto result = check_permission(get_grant(), {0, name, action}); !result) {
+        robot.is_observation_suspended |= action == observe;
         end_access(robot, end_action, result.error().message);
+      }
+    }
+  }
+}
+
+void PageSession::resume_observations() {
+  using enum ipc::AccessAction;
+  for (auto& [name, robot] : robots_) {
+    if (robot.is_observation_suspended && check_permission(get_grant(), {0, name, observe})) {
+      robot.is_observation_suspended = false;
+      robot.end_reason.clear();
+      if (const auto result = host_.change_access(observe, name); !result) {
+        end_access(robot, unobserve, result.error().message);
       }
     }
   }
@@ -152,6 +167,7 @@ void PageSession::handle_record(const AccessRequest& request) {
         request.action == ipc::AccessAction::observe) {
       robot->end_reason.clear();
     }
+    robot->is_observation_suspended &= request.action != ipc::AccessAction::unobserve;
     return host_.change_access(request.action, request.robot_name);
   });
   if (result && request.action == ipc::AccessAction::acquire_lease) {
@@ -346,6 +362,9 @@ void PageSession::update_state(Robot& robot, const Event& event) {
   RobotState& state = robot.state;
   if (const auto* const access = std::get_if<AccessChange>(&event.detail)) {
     state.access = *access;
+    if (robot.is_observation_suspended) {
+      state.access.observation = AccessState::pending;
+    }
     if (!robot.end_reason.empty()) {
       state.access.error = robot.end_reason;
     }
@@ -423,7 +442,8 @@ void PageSession::handle_tick() {
   const Duration silence = get_hop().get_silence(now);
   update_grant_deadline();
   if (grant_deadline_.get_time() <= now) {
-    close({CloseCode::expired, "the grant has expired, or its issuer was removed"});
+    close({CloseCode::expired,
+           "the grant has expired, its issuer was removed, or the clock was set back"});
   } else if (silence > kCloseSilenceTimeout) {
     close({CloseCode::silent,
            fmt::format("the page was silent for {} s", kCloseSilenceTimeout / 1s)});

@@ -86,6 +86,8 @@ class PageSession {
     std::optional<GapNotice> gap;  ///< Not queued yet, so that later ones can extend it.
     std::string end_reason;        ///< Why the console has ended the latest access, if it has.
     bool has_new_state = false;    ///< The page has not got `state`.
+    /// The page has requested an observation that the latest grant does not permit.
+    bool is_observation_suspended = false;
   };
 
   void handle_record(const Proof& proof);
@@ -103,6 +105,7 @@ class PageSession {
   void update_grant_deadline();
   /// Ends the leases and observations that the grant does not permit.
   void end_forbidden_access();
+  void resume_observations();
   void end_access(Robot& robot, ipc::AccessAction action, std::string reason);
   void push_outcome(const OutcomeNotice& notice);
   void record_unreported_commands();
