@@ -522,6 +522,32 @@ TEST_F(OperatorStationTest, RenewalIsRepeatedOnEachConnectionUntilItsGatewayAcce
   EXPECT_THAT(list_renewed_links(), ElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(OperatorStationTest, RefusesCommandsThatTheLatestGrantForbidsUntilTheGatewayAnswers) {
+  endpoint.has_grant = true;
+  drive_robot(kFirst);
+  station.renew_credential(to_payload("r1"), [](std::string_view name) { return name == "r1"; });
+  EXPECT_TRUE(send_command(kFirst));
+  station.renew_credential(to_payload("r2"), [](std::string_view name) { return name == "r2"; });
+  receive_message(get_home(kFirst), GrantAnswer{1});
+  receive_message(get_home(kSecond), GrantAnswer{2});
+  EXPECT_FALSE(send_command(kFirst));
+  receive_message(get_home(kFirst), GrantAnswer{2, GrantError::not_yet_valid});
+  EXPECT_TRUE(send_command(kFirst));
+}
+
+TEST_F(OperatorStationTest, AcquiresNoLeaseAtAGatewayThatHasNotAnsweredTheRenewal) {
+  const auto acquisition = testing::Contains(Pair(get_home(kFirst), LeaseAction::acquire));
+  endpoint.has_grant = true;
+  station.renew_credential(to_payload("driver"));
+  acquire_lease(kFirst);
+  answer_lookup(kFirst);
+  run_tick();
+  EXPECT_THAT(take_requests(kFirst), testing::Not(acquisition));
+  receive_message(get_home(kFirst), GrantAnswer{1});
+  run_tick();
+  EXPECT_THAT(take_requests(kFirst), acquisition);
+}
+
 TEST_F(OperatorStationTest, HandshakesUsePreviousCredentialWhileGatewaysRefuseLatestOne) {
   endpoint.exchange_credential(to_payload("first"));
   for (const std::uint64_t version : {1, 2}) {

@@ -61,6 +61,7 @@ std::optional<grant::Credential> GrantReloader::poll_credential() {
   }
   failure_count_ = 0;
   error_.clear();
+  grant_ = grant::parse_token(std::string{absl::StripAsciiWhitespace(**text)}).value();
   return std::exchange(credential_, *credential) != *credential ? std::optional{credential_}
                                                                 : std::nullopt;
 }

@@ -18,6 +18,8 @@ class GrantReloader {
 
   /// Returns the file's credential if it is new. An invalid file leaves the one in use.
   [[nodiscard]] std::optional<grant::Credential> poll_credential();
+  /// Returns the claims of the latest credential that poll_credential has returned.
+  [[nodiscard]] const Grant& get_grant() const { return grant_; }
   /// Returns why the file is invalid, or an empty string.
   [[nodiscard]] std::string get_error() const;
 
@@ -26,6 +28,7 @@ class GrantReloader {
   PublicKey operator_key_;
   BackgroundFileReader reader_;
   grant::Credential credential_;
+  Grant grant_;
   std::string error_;
   int failure_count_ = 0;  ///< Of consecutive polls.
 };

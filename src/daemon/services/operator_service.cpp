@@ -341,7 +341,12 @@ auto follow_grant_file(const OperatorServiceConfig& config, Worker& worker,
       config.grant_path, derive_public_key(config.endpoint.private_key), config.credential);
   return [reloader, &worker, &station](bool /*is_reload_requested*/) {
     if (const auto credential = reloader->poll_credential()) {
-      worker.post_task([&station, credential] { station.renew_credential(*credential); });
+      const auto may_drive_robot = [claims = reloader->get_grant()](std::string_view name) {
+        return claims.role != PeerRole::observer && grant::covers_robot(claims, name);
+      };
+      worker.post_task([&station, credential, may_drive_robot] {
+        station.renew_credential(*credential, may_drive_robot);
+      });
     }
     return FileErrors{.reload = reloader->get_error()};
   };

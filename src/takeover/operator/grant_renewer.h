@@ -20,6 +20,7 @@ class GrantRenewer {
   [[nodiscard]] bool handle_answer(TimePoint now, const Link& link, const GrantAnswer& answer);
   void handle_tick(TimePoint now);
 
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
   /// Returns why the gateways refuse this operator, unless one of them may still accept it.
   [[nodiscard]] GrantError get_refusal() const { return refusal_; }
 

@@ -17,7 +17,8 @@ struct Link {
   LinkId id{};
   Epoch epoch = 0;  ///< Of the latest connection.
   bool is_connected = false;
-  bool is_supervisor = false;  ///< The operator's role at the gateway.
+  bool is_supervisor = false;          ///< The operator's role at the gateway.
+  bool is_renewal_unanswered = false;  ///< Of the operator's latest credential.
   /// Why the gateway has rejected the latest handshake, if a retry cannot succeed.
   std::optional<RejectionReason> rejection_reason;
   /// Why the gateway has rejected the latest handshake, if a retry can succeed.
@@ -34,6 +35,10 @@ struct Link {
   [[nodiscard]] LinkStatus get_status() const { return station.get_link_status(id); }
   [[nodiscard]] const std::string& get_name() const {
     return station.get_peer(get_status().gateway)->name;
+  }
+  /// Returns true if the gateway may still apply a grant that the operator has replaced.
+  [[nodiscard]] bool has_outdated_grant() const {
+    return is_renewal_unanswered && get_status().has_grant;
   }
   [[nodiscard]] RouteId get_route() const { return RouteId{static_cast<std::uint64_t>(id)}; }
   [[nodiscard]] bool has_queued_datagrams() const { return station.has_queued_datagrams(id); }

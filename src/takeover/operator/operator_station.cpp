@@ -42,7 +42,12 @@ void OperatorStation::release_lease(std::optional<PeerId> robot) {
   }
 }
 
-void OperatorStation::renew_credential(Payload credential) {
+void OperatorStation::renew_credential(Payload credential,
+                                       std::function<bool(std::string_view)> may_drive_robot) {
+  context_.may_drive_robot = std::move(may_drive_robot);
+  for (Link& link : context_.links) {
+    link.is_renewal_unanswered = true;
+  }
   renewer_.set_credential(context_.endpoint.get_time(), credential);
 }
 
@@ -89,7 +94,10 @@ void OperatorStation::handle_delivery(const Delivery& delivery) {
       *message);
 }
 
-void OperatorStation::handle_grant_answer(const Link& link, const GrantAnswer& answer) {
+void OperatorStation::handle_grant_answer(Link& link, const GrantAnswer& answer) {
+  if (answer.version == renewer_.get_version()) {
+    link.is_renewal_unanswered = false;
+  }
   if (renewer_.handle_answer(context_.endpoint.get_time(), link, answer)) {
     for (auto& [peer, robot] : robots_) {
       robot.handle_new_grant(link);

@@ -21,8 +21,11 @@ class OperatorStation {
   [[nodiscard]] Result<void> set_observing(PeerId robot, std::string_view name, bool is_observing);
   /// Releases `robot`, or whichever one it drives.
   void release_lease(std::optional<PeerId> robot = std::nullopt);
-  /// Replaces the credential with which the endpoint was opened.
-  void renew_credential(Payload credential);
+  /// Replaces the credential with which the endpoint was opened. Until a gateway has answered that,
+  /// it gets no request to acquire a lease, and no command for a robot that `may_drive_robot`
+  /// denies.
+  void renew_credential(Payload credential,
+                        std::function<bool(std::string_view)> may_drive_robot = nullptr);
 
   void handle_delivery(const Delivery& delivery);
   void handle_event(const Event& event);
@@ -54,7 +57,7 @@ class OperatorStation {
   [[nodiscard]] RobotClient& add_robot(PeerId robot, std::string_view name);
   [[nodiscard]] Link& get_link(PeerId gateway);
   void add_new_links();
-  void handle_grant_answer(const Link& link, const GrantAnswer& answer);
+  void handle_grant_answer(Link& link, const GrantAnswer& answer);
 
   StationContext context_;
   GrantRenewer renewer_{context_.endpoint, context_.links, context_.host};

@@ -671,7 +671,8 @@ SendResult RobotClient::send_commands(Batch batch, const SendOptions& options) {
   Takeover* const takeover = find_takeover();
   // A supervisor's commands follow its request at once, so the robot is never without commands.
   const bool is_preempting = takeover != nullptr && takeover->lease.is_acquiring() &&
-                             robot_link_->is_supervisor && !view_.is_held_by_supervisor();
+                             robot_link_->is_supervisor && !robot_link_->has_outdated_grant() &&
+                             !view_.is_held_by_supervisor();
   if (!is_holder() && !is_preempting) {
     // A viewer sends on its channel to ask for a keyframe.
     if (is_observing_ && get_read_channels(Direction::uplink)[options.channel]) {
@@ -684,6 +685,9 @@ SendResult RobotClient::send_commands(Batch batch, const SendOptions& options) {
   SendResult result;
   if (is_too_large(batch)) {
     result = context_.refuse_commands(batch, RefusalReason::too_large);
+  } else if (is_route_grant_outdated() && context_.may_drive_robot &&
+             !context_.may_drive_robot(get_name())) {
+    return context_.refuse_commands(batch, RefusalReason::not_lease_holder);
   } else {
     Link& link = route_.select_link(batch, options);
     link.traffic_time = context_.endpoint.get_time();
@@ -710,6 +714,12 @@ SendResult RobotClient::send_commands(Batch batch, const SendOptions& options) {
     attribute_refusal(result.error().reason, batch.size());
   }
   return result;
+}
+
+bool RobotClient::is_route_grant_outdated() const {
+  return std::ranges::any_of(context_.links, [this](const Link& link) {
+    return route_.is_in_use(link) && link.has_outdated_grant();
+  });
 }
 
 DatagramPosition RobotClient::get_next_command_position() const {
@@ -782,7 +792,8 @@ void RobotClient::send_request(const Link& link, const SendOptions& options) {
       .is_observing = is_observing_,
       .command_channels = list_channels(get_read_channels(Direction::commands))};
   if (Takeover* const takeover = find_requesting_takeover()) {
-    const bool is_withheld = takeover->lease.is_waiting() && selector_.has_duplicate(now);
+    const bool is_withheld =
+        takeover->lease.is_waiting() && (selector_.has_duplicate(now) || link.has_outdated_grant());
     request.action = is_withheld ? LeaseAction::query : takeover->lease.get_action();
     request.state.summary =
         takeover->lease.make_summary(now, takeover->commands.get_latest_deadline());

@@ -39,6 +39,8 @@ struct StationContext {
   TimePoint timeout = kNever;   ///< No robot needs handle_timeout earlier.
   std::uint64_t max_bits_per_second = 0;        ///< See OperatorStation::limit_rate.
   GrantError grant_refusal = GrantError::none;  ///< See GrantRenewer::get_refusal.
+  /// Whether the latest grant lets the operator drive the named robot. Null: it is not known.
+  std::function<bool(std::string_view)> may_drive_robot;
 
   /// Logs and returns a refusal that the endpoint has not seen.
   [[nodiscard]] SendResult refuse_commands(Batch batch, RefusalReason reason) const;
@@ -137,6 +139,7 @@ class RobotClient {
   void attribute_refusal(RefusalReason reason, std::uint64_t count);
   /// Has the applications try again if a batch was refused as would_block.
   void unblock_senders();
+  [[nodiscard]] bool is_route_grant_outdated() const;
   void update_lease(TimePoint now, LeaseClient& lease, std::string_view blocking_reason);
   void update_health(TimePoint now);
   /// Starts to acquire if that is due, and reports a change of the access, or any if `is_forced`.
