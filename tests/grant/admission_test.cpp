@@ -151,6 +151,18 @@ TEST_F(GrantAdmissionTest, RenewalAfterClockIsSetBackAddsOnlyTheDifferenceOfTheE
   EXPECT_EQ(get_revocation_time() / 1s, 12);
 }
 
+TEST_F(GrantAdmissionTest, AlternatingExpiriesAfterClockIsSetBackKeepTheDeadline) {
+  const PeerId peer = connect_holder();
+  clock_step = -30s;
+  for (const auto change : {-15s, 15s, -15s}) {
+    grant.expiry_time += change;
+    grant.start_time = kIssueTime + clock_step;
+    EXPECT_EQ(renew_grant(peer, sign_credential(grant)), GrantError::none);
+  }
+  fleet.run_for(60s);
+  EXPECT_EQ(get_revocation_time() / 1s, 10);
+}
+
 TEST_F(GrantAdmissionTest, ClockThatIsSetAheadEndsGrantWithinASecond) {
   connect_holder();
   clock_step = 1h;
@@ -178,6 +190,21 @@ TEST_F(GrantAdmissionTest, EnrollingAKeyEndsItsGrantAtOnce) {
   EXPECT_EQ(get_revocation_time(), 1s);
   EXPECT_EQ(renew_grant(peer, sign_credential(grant)), GrantError::expired);
   EXPECT_EQ(gateway.get_core().get_peer(gateway.find_events<Connected>().at(1).peer)->name, "bob");
+}
+
+TEST_F(GrantAdmissionTest, EnrollingAKeyEndsAndRefusesItsDelegation) {
+  const PublicKey operator_key = grant.holder_key;
+  grant = make_grant(crypto::derive_verifying_key(get_page_key()), 1h);
+  const std::string token = sign_token(grant, get_issuer()).value();
+  holder.config.credential = make_credential(token, sign_delegation(token, operator_key)).value();
+  connect_holder();
+  std::vector<Peer> peers = gateway.config.robots;
+  peers.push_back({"bob", grant.holder_key, PeerRole::observer});
+  ASSERT_TRUE(gateway.get_core().set_robots(fleet.get_time(), peers));
+  fleet.flush_node(gateway);
+  fleet.run_for(5s);
+  EXPECT_EQ(get_revocation_time(), 1s);
+  EXPECT_EQ(gateway.find_events<Connected>().size(), 1);
 }
 
 TEST_F(GrantAdmissionTest, GrantWithNameOfRobotDoesNotReplaceIt) {

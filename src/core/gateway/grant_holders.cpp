@@ -15,6 +15,11 @@ constexpr int kMaxActiveSweepCount = 6;
 /// Outlasts the events, outcomes and parked requests of a connection.
 constexpr int kMaxIdleSweepCount = 90;
 
+bool is_listed(const SharedPeerDirectory& directory, const PublicKey& key) {
+  const auto peer = directory ? directory->find_by_key(key) : std::nullopt;
+  return peer && directory->is_authorized(*peer);
+}
+
 }  // namespace
 
 void GrantHolders::set_verifier(TimePoint now, SharedCredentialVerifier verifier) {
@@ -97,10 +102,8 @@ std::vector<PeerId> GrantHolders::take_ended_holders(TimePoint now) {
       continue;
     }
     holder.deadline.update_time(now, *verifier_, *holder.grant);
-    const auto listed_peer =
-        directory_ ? directory_->find_by_key(holder.identity.public_key) : std::nullopt;
-    if (holder.deadline.get_time() <= now ||
-        (listed_peer && directory_->is_authorized(*listed_peer))) {
+    if (holder.deadline.get_time() <= now || is_listed(directory_, holder.identity.public_key) ||
+        is_listed(directory_, holder.grant->holder_key)) {
       holder.grant.reset();
       holder.deadline = {};
       ended_holders.push_back(peer);

@@ -291,6 +291,9 @@ Result<PeerId, handshake::Rejection> Listener::authorize_sender(const Input& inp
   if (!grant) {
     return tl::unexpected{handshake::Rejection{.grant_error = grant.error()}};
   }
+  if (robots_.find_by_key(grant->holder_key)) {  // A listed key cannot delegate its grant either.
+    return tl::unexpected{handshake::Rejection{handshake::RejectionCode::unauthorized}};
+  }
   request.grant = std::move(*grant);
   if (const auto peer = robots_.get_holders().find_or_add_holder(input.now, *request.grant, key)) {
     return *peer;

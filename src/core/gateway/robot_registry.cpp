@@ -9,6 +9,7 @@ RobotRegistry::RobotRegistry(SharedPeerDirectory directory)
   for (std::size_t index = 0; index < directory_->size(); ++index) {
     is_enabled_[index] = directory_->is_authorized(static_cast<PeerId>(index));
   }
+  holders_.set_directory(directory_);
 }
 
 void RobotRegistry::set_directory(SharedPeerDirectory directory) {
