@@ -383,7 +383,8 @@ def test_page_opens_while_the_disk_stalls(fleet: Fleet, site: Site) -> None:
     site.gateway.contact = site.gateway.contact.replace("127.0.0.1", "localhost")
     site.console = Console(fleet, [site.gateway], site.issuer, site.issuers_path)
     driver = site.open_driver()
-    with stall_reads(site.console.state_directory / "pages/1/gateway-addresses"):
+    with (stall_reads(site.console.state_directory / "gateway-addresses"),
+          stall_reads(site.console.state_directory / "pages/1/gateway-addresses")):
         site.console.open_page("bob")
         site.send_command(driver, b"go")
 
