@@ -20,7 +20,8 @@ The daemon learns of a discard only when the application resumes, and by then th
 | The library turns each expired datagram into a notice | A program that is as slow for a notice as for a datagram never leaves its backlog |
 | **A conditional gap for each unanswered datagram, before the reset** | Chosen. The library knows which ones it has discarded. The type is new, so other readers ignore it |
 
-An application that handles the header itself knows its discards, and gets no notice after the reset. A notice can still follow it if over 64
+A local socket without an announcement may ignore conditional gaps, so its notices follow the reset. Omitting them lost 160 of 1,280 datagrams silently under the
+library of 0.5.0 (`UnannouncedSocketGetsGapOfDatagramThatPrecedesReset`). A notice can also follow the reset if over 64
 datagrams are unanswered, or if the socket is full: more conditional gaps could displace the reset itself. `NoNoticeFollowsResetAfterManyUnansweredDatagrams` is expected to fail.
 Tests: `ResetFollowsConditionalGapAtOnceAndNoNoticeFollowsIt`, `ConditionalGapBecomesNoticeOnlyForDiscardedDatagram` and
 `test_gap_notices_of_discarded_datagrams_precede_reset`.

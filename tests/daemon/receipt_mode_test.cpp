@@ -1,6 +1,7 @@
 // The format that each value of `receipts` sends to plain and to announced sockets.
 
 #include "daemon/channel_fixture.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::daemon {
 namespace {
@@ -70,6 +71,42 @@ TEST_F(ReceiptModeTest, LaterAnnouncementIsNoticed) {
   send_receipt(get_application().read_datagram().value());
   run_for(1ms);
   EXPECT_EQ(dispositions.back(), Disposition::delivered);
+}
+
+TEST_F(ReceiptModeTest, ExecModeSendsNothingAfterAnnouncementHasEnded) {
+  config.receipt_mode = ReceiptMode::exec;
+  open_workers();
+  ASSERT_THAT(restart_application(true), ElementsAre("header"));
+  get_application().is_announced = false;
+  run_for(100ms);
+  write_datagram("b");
+  EXPECT_THAT(read_texts(), IsEmpty());
+}
+
+TEST_F(ReceiptModeTest, AutomaticModeSendsHeadersUntilSocketIsReadWithoutAnnouncement) {
+  open_workers();
+  ASSERT_THAT(restart_application(true), ElementsAre("header"));
+  get_application().is_announced = false;
+  run_for(100ms);
+  for (const char* const text : {"b", "c"}) {
+    write_datagram(text);
+    run_for(10ms);
+  }
+  const auto has_header = testing::SizeIs(sizeof(receipts::Header) + 1);
+  EXPECT_THAT(read_texts(), ElementsAre(has_header, has_header));
+  run_for(10ms);
+  write_datagram("d");
+  EXPECT_THAT(read_texts(), ElementsAre("d"));
+}
+
+TEST_F(ReceiptModeTest, UnwrappedSuccessorGetsNoHeader) {
+  open_workers();
+  ASSERT_THAT(restart_application(true), ElementsAre("header"));
+  get_application().is_announced = false;
+  run_for(1s);
+  write_datagram("b");
+  expect_known_issue("A plain program can get headers on a socket that a wrapped one has read",
+                     read_texts() == std::vector<std::string>{"b"}, "its first datagram has one");
 }
 
 }  // namespace

@@ -214,22 +214,20 @@ TEST_F(ReceiptTest, ReceiptAtDataPortIsIgnoredButReplyOfItsFormatIsPayload) {
 
 TEST_F(ReceiptTest, ResetFollowsConditionalGapAtOnceAndNoNoticeFollowsIt) {
   config.has_header = true;
-  for (const auto& [is_announced, pause] : {std::pair{true, 0s}, {true, 60s}, {false, 0s}}) {
+  for (const auto pause : {0s, 60s}) {
     workers.clear();
     get_application() = {};
-    get_application().is_announced = is_announced;
+    get_application().is_announced = true;
     open_channel();
     write_datagram("expires");
     run_for(pause);
     const Event reset{.detail = Reset{}};
     get_ports().handle_event(reset, "r0");
     const VirtualDatagram datagram = get_application().read_datagram().value();
-    if (is_announced) {
-      const VirtualDatagram notice = get_application().read_datagram().value();
-      EXPECT_NE(get_header(notice).flags & receipts::Header::kIsConditionalGap, 0);
-      EXPECT_EQ(get_header(notice).token, receipts::complement_token(get_header(datagram).token));
-      EXPECT_THAT(notice.text, testing::EndsWith(encode_notice({RecordType::conditional_gap, 1})));
-    }
+    const VirtualDatagram notice = get_application().read_datagram().value();
+    EXPECT_NE(get_header(notice).flags & receipts::Header::kIsConditionalGap, 0);
+    EXPECT_EQ(get_header(notice).token, receipts::complement_token(get_header(datagram).token));
+    EXPECT_THAT(notice.text, testing::EndsWith(encode_notice({RecordType::conditional_gap, 1})));
     EXPECT_THAT(read_texts(),
                 ElementsAre(testing::EndsWith(encode_notice(make_header_record(reset).value()))));
     run_for(lifetime + 1ms);
@@ -238,6 +236,21 @@ TEST_F(ReceiptTest, ResetFollowsConditionalGapAtOnceAndNoNoticeFollowsIt) {
     EXPECT_THAT(read_texts(), IsEmpty());
     EXPECT_THAT(dispositions, ElementsAre(pause == 0s ? dropped : unknown));
   }
+}
+
+TEST_F(ReceiptTest, UnannouncedSocketGetsGapOfDatagramThatPrecedesReset) {
+  config.has_header = true;
+  open_channel();
+  write_datagram("expires");
+  get_ports().handle_event({.detail = Reset{}}, "r0");
+  run_for(lifetime + 1ms);
+  send_receipt(get_application().read_datagram().value(), ReceiptType::expired);
+  run_for(11ms);
+  const std::vector<std::string> texts = read_texts();
+  const auto is_gap = testing::EndsWith(encode_notice({RecordType::gap, 1}));
+  ASSERT_THAT(texts, testing::AllOf(testing::SizeIs(2), testing::Contains(is_gap)));
+  expect_known_issue("A gap notice can follow its connection's reset",
+                     testing::Value(texts.front(), is_gap), "the socket is not announced");
 }
 
 TEST_F(ReceiptTest, NoNoticeFollowsResetAfterManyUnansweredDatagrams) {

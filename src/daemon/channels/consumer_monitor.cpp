@@ -10,7 +10,7 @@ constexpr Duration kLookupInterval = 1s;
 constexpr Duration kClosedPortProbeInterval = 100ms;
 /// Hosts limit their ICMP errors to one per second, and a failed ARP resolution takes 3 s.
 constexpr Duration kIcmpErrorValidity = 4s;
-/// A socket that was inherited, or has no fixed port, is announced only at its first use.
+/// A socket that a supervisor keeps is announced only while a wrapped program runs.
 constexpr Duration kAnnouncementCheckInterval = 100ms;
 /// The sample for is_ready may be this many sample intervals old, which bounds its cost.
 constexpr int kReadinessAgeFactor = 20;
@@ -165,6 +165,9 @@ void ConsumerMonitor::end_send(TimePoint now, const SendSize& size, bool has_dat
   }
   const std::scoped_lock lock{socket_->mutex};
   socket_->queue.end_send(now, size, ticket_, has_datagrams);
+  if (has_datagrams && socket_->is_wrapped && !socket_->is_announced) {
+    socket_->unannounced_send_time = std::min(socket_->unannounced_send_time, now);
+  }
 }
 
 void ConsumerMonitor::remove_read_sends(TimePoint now) {
@@ -196,14 +199,32 @@ bool ConsumerMonitor::is_unreachable(TimePoint now) const {
   return !socket_ && now < consumer_->error_time.load() + kIcmpErrorValidity;
 }
 
-bool ConsumerMonitor::is_announced(TimePoint now) {
+bool ConsumerMonitor::read_announcement(TimePoint now, bool Consumer::*field) {
   const auto lock = lock_queue(now, inspector_.get_sample_interval());
-  if (lock && !socket_->is_announced &&
-      now >= socket_->announcement_check_time + kAnnouncementCheckInterval) {
-    socket_->is_announced = host_.is_announced(socket_->queue.get_sample().inode);
-    socket_->announcement_check_time = now;
+  if (!lock) {
+    return false;
   }
-  return lock && socket_->is_announced;
+  Consumer& socket = *socket_;
+  const auto& sample = socket.queue.get_sample();
+  const bool has_been_read =
+      socket.queue.get_sample_time() > socket.unannounced_send_time && sample.queue_size == 0;
+  if (has_been_read || now >= socket.announcement_check_time + kAnnouncementCheckInterval) {
+    socket.is_announced = host_.is_announced(sample.inode);
+    socket.announcement_check_time = now;
+    if (socket.is_announced || has_been_read) {
+      socket.is_wrapped = socket.is_announced;
+      socket.unannounced_send_time = kNever;
+    }
+  }
+  return socket.*field;
+}
+
+bool ConsumerMonitor::is_announced(TimePoint now) {
+  return read_announcement(now, &Consumer::is_announced);
+}
+
+bool ConsumerMonitor::is_wrapped(TimePoint now) {
+  return read_announcement(now, &Consumer::is_wrapped);
 }
 
 bool ConsumerMonitor::detect_missing_receipts(TimePoint now, TimePoint start_time) {

@@ -41,6 +41,9 @@ class ConsumerMonitor {
   bool look_up_socket(TimePoint now, Duration max_age = {});
   /// Returns true if the flow reaches a socket that `mpdgram exec` has announced.
   [[nodiscard]] bool is_announced(TimePoint now);
+  /// Like is_announced, but stays true until the socket is read without an announcement. A
+  /// supervisor may keep the socket, and the next wrapped program would read bare payloads late.
+  [[nodiscard]] bool is_wrapped(TimePoint now);
   /// Returns true, once for each socket, if it is being read although no receipt has arrived since
   /// `start_time`.
   [[nodiscard]] bool detect_missing_receipts(TimePoint now, TimePoint start_time);
@@ -63,6 +66,8 @@ class ConsumerMonitor {
   [[nodiscard]] ConsumerShare& get_share() { return *share_; }
 
  private:
+  /// Returns false without a socket, and otherwise its `field`, after a check that is due.
+  bool read_announcement(TimePoint now, bool Consumer::*field);
   struct UnreadSend {
     TimePoint time;
     SendSize size;

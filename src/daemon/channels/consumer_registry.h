@@ -24,6 +24,9 @@ struct Consumer {
   // For a socket, and guarded too: the latest result of ChannelHost::is_announced, and its time.
   bool is_announced = false;
   TimePoint announcement_check_time = kDistantPast;
+  bool is_wrapped = false;  ///< See ConsumerMonitor::is_wrapped.
+  /// Of the first send since the announcement has ended.
+  TimePoint unannounced_send_time = kNever;
   std::atomic<bool> has_logged_missing_receipts = false;  ///< For a socket.
 };
 

@@ -67,7 +67,7 @@ std::optional<ChannelDropReason> UdpEgress::follow_announcement(TimePoint now) {
     return ChannelDropReason::port_unreachable;
   }
   if (config_.receipt_mode == ReceiptMode::automatic &&
-      monitor_->is_announced(now) != has_receipts_) {
+      monitor_->is_wrapped(now) != has_receipts_) {
     if (!has_receipts_ && !context_.worker.open_receipt_port()) {
       send_error_number_ = EADDRNOTAVAIL;
       return ChannelDropReason::socket_error;
@@ -274,14 +274,15 @@ void UdpEgress::write_conditional_gaps() {
     return;
   }
   context_.worker.receipt_port.read_receipts();
-  // An application that handles the header itself knows what it discards.
-  const bool may_be_wrapped = !monitor_->is_local() || monitor_->is_announced(now);
+  if (monitor_->is_local() && !monitor_->is_wrapped(now)) {
+    return;  // It would ignore conditional gaps, so its notices follow the reset.
+  }
   std::size_t sent_count = 0;
   receipts_->offer_conditional_gaps([&](const Notice& notice, const receipts::Token& token) {
     const SendSize size{1, get_header_size(notice.peer_name)};
-    if (!may_be_wrapped || ++sent_count > kMaxConditionalGapCount ||
+    if (++sent_count > kMaxConditionalGapCount ||
         monitor_->begin_notice(now, size, NoticeUrgency::urgent)) {
-      return !may_be_wrapped;
+      return false;
     }
     const bool is_sent = send_notice(notice, token);
     monitor_->end_send(now, size, false);
