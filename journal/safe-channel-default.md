@@ -21,8 +21,11 @@ Only the chosen one was built. The others were rejected by reasoning.
 | An open file description lock on the socket | Its lifetime is exactly right, but reading `/proc/locks` waits for an RCU grace period, in a worker |
 | **The library announces the socket's inode by an abstract Unix address** | Chosen. Both inspectors know the inode, the namespace is the UDP socket's, and the address ends with the process |
 
-The library announces before `bind`, and otherwise at a socket's first use. The daemon keeps a positive answer for as long as the socket
-exists, and repeats a negative one every 100 ms.
+The library announces a socket as soon as the process has it: at the start if it is inherited, in `socket`, and when a message or `pidfd_getfd`
+passes it. With `--port`, it does so before `bind`. Calls that close descriptors skip those of announcements. The daemon asks again every 100 ms.
+
+When an announcement ends but a supervisor keeps the socket, `exec` sends nothing more. An absent key keeps the header until the socket is read
+without an announcement. Dropping it at once would queue bare payloads, which a restarted wrapped program would read late.
 
 ## The values of `receipts`
 
@@ -35,7 +38,11 @@ serving plain sockets.
 
 ## Costs and limits
 
-- A wrapped program has one more descriptor per UDP socket: at most 128, and 16 for sockets without a fixed port.
+- A wrapped program has one more descriptor per UDP socket: at most 256, and 128 for sockets without a fixed port.
+- Without the key, a socket that a supervisor opens gets bare payloads until 100 ms after its first wrapped program has started, and that program can read them late.
+  The library cannot tell them from other traffic. `exec` and `true` have no such interval.
+- Without the key, a plain successor on such a socket gets headers until it has emptied the queue once (`UnwrappedSuccessorGetsNoHeader`, expected to fail).
+- A socket has at most four announcements. If more programs inherit it and the first four end, the daemon takes it for a plain one.
 - Under `exec`, a channel without the key now gives `delivered` instead of `forwarded`, and opens the receipt port.
 - The daemon's view of a local socket is up to 2 ms old (longer without `udp_diag`). A plain program that takes over a wrapped one's port within that time can get a header.
   On a channel without the key, a wrapped program that has just started can likewise get one plain datagram.

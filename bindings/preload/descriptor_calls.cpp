@@ -1,12 +1,15 @@
-// The replacements of the calls that can create a descriptor of a UDP socket or of an io_uring.
+// The replacements of the calls that can create a descriptor of a UDP socket or of an io_uring,
+// or close that of an announcement.
 
 #include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdarg>
 
+#include "bindings/preload/announcement.h"
 #include "bindings/preload/deadline.h"
 #include "bindings/preload/epoll_registry.h"
 #include "bindings/preload/interposition.h"
@@ -18,20 +21,51 @@ namespace {
 
 // Old headers lack these. They are equal on all supported architectures.
 constexpr long kIoUringSetupNumber = 425;
+constexpr long kCloseRangeNumber = 436;
 constexpr long kPidfdGetfdNumber = 438;
 
 using SyscallArguments = std::array<long, 6>;
 
 template <typename Descriptor>
-Descriptor add_descriptor(Descriptor descriptor) {
-  invalidate_descriptor(descriptor);
-  return descriptor;
-}
-
-template <typename Descriptor>
 Descriptor add_duplicate(long descriptor, Descriptor duplicate) {
   copy_epoll_instance(descriptor, duplicate);
-  return add_descriptor(duplicate);
+  copy_classification(descriptor, duplicate);
+  return duplicate;
+}
+
+/// Calls `duplicate`, which replaces `target` by a duplicate of `descriptor`.
+auto replace_descriptor(long descriptor, long target, auto duplicate) {
+  const bool replaces_announcement = is_announcement_descriptor(target);
+  const auto result = add_duplicate(descriptor, duplicate());
+  if (replaces_announcement) {
+    refresh_announcements();
+  }
+  return result;
+}
+
+/// Calls `close_subrange(first, last)` for the parts of the range that contain no announcement.
+/// A program that closes all descriptors but its socket would otherwise get no more datagrams.
+int close_around_announcements(unsigned first, unsigned last, auto close_subrange) {
+  const unsigned end = get_announcement_descriptor_end();
+  for (unsigned descriptor = first; descriptor <= last && descriptor < end; ++descriptor) {
+    if (!is_announcement_descriptor(descriptor)) {
+      continue;
+    }
+    if (descriptor > first && close_subrange(first, descriptor - 1) != 0) {
+      return -1;
+    }
+    if (descriptor == last) {
+      return 0;
+    }
+    first = descriptor + 1;
+  }
+  return close_subrange(first, last);
+}
+
+/// Returns the result of close for a descriptor that the program has not opened.
+int refuse_close() {
+  errno = EBADF;
+  return -1;
 }
 
 bool is_duplication(long command) { return command == F_DUPFD || command == F_DUPFD_CLOEXEC; }
@@ -73,14 +107,13 @@ std::optional<ssize_t> filter_syscall(long number, const SyscallArguments& words
   }
 }
 
-bool duplicates_descriptor(long number, const SyscallArguments& words) {
+bool replaces_descriptor(long number) {
 #ifdef SYS_dup2
   if (number == SYS_dup2) {
     return true;
   }
 #endif
-  return number == SYS_dup || number == SYS_dup3 ||
-         (number == SYS_fcntl && is_duplication(static_cast<int>(words[1])));
+  return number == SYS_dup3;
 }
 
 }  // namespace
@@ -90,14 +123,39 @@ MPDGRAM_INTERPOSE(int, socket, (int family, int type, int protocol)) {
   if (descriptor >= 0 && (family == AF_INET || family == AF_INET6) &&
       (type & ~(SOCK_CLOEXEC | SOCK_NONBLOCK)) == SOCK_DGRAM) {
     const ErrnoGuard errno_guard;
-    enable_arrival_times(add_descriptor(descriptor));
+    enable_arrival_times(descriptor);
+    add_descriptor(descriptor);
   }
   return descriptor;
 }
 
 MPDGRAM_INTERPOSE(int, bind, (int descriptor, const sockaddr* name, socklen_t name_size)) {
   prepare_binding(descriptor, name, name_size);
-  return next_bind(descriptor, name, name_size);
+  const int result = next_bind(descriptor, name, name_size);
+  (void)find_udp_socket(descriptor);  // With a port list, only a bound socket has a class.
+  return result;
+}
+
+MPDGRAM_INTERPOSE(int, close, (int descriptor)) {
+  return is_announcement_descriptor(descriptor) ? refuse_close() : next_close(descriptor);
+}
+
+MPDGRAM_INTERPOSE(int, close_range, (unsigned first, unsigned last, int flags)) {
+  return close_around_announcements(
+      first, last, [&](unsigned low, unsigned high) { return next_close_range(low, high, flags); });
+}
+
+// libc's function returns nothing, so the result has no meaning.
+MPDGRAM_INTERPOSE(int, closefrom, (int first)) {
+  const auto end = static_cast<int>(get_announcement_descriptor_end());
+  for (int descriptor = std::max(first, 0); descriptor < end; ++descriptor) {
+    if (!is_announcement_descriptor(descriptor)) {
+      const ErrnoGuard errno_guard;
+      call_kernel(SYS_close, descriptor);
+    }
+  }
+  next_closefrom(std::max(first, end));
+  return 0;
 }
 
 MPDGRAM_INTERPOSE(int, dup, (int descriptor)) {
@@ -105,15 +163,18 @@ MPDGRAM_INTERPOSE(int, dup, (int descriptor)) {
 }
 
 MPDGRAM_INTERPOSE(int, dup2, (int descriptor, int target)) {
-  return add_duplicate(descriptor, next_dup2(descriptor, target));
+  return replace_descriptor(descriptor, target, [&] { return next_dup2(descriptor, target); });
 }
 
 MPDGRAM_INTERPOSE(int, dup3, (int descriptor, int target, int flags)) {
-  return add_duplicate(descriptor, next_dup3(descriptor, target, flags));
+  return replace_descriptor(descriptor, target,
+                            [&] { return next_dup3(descriptor, target, flags); });
 }
 
 MPDGRAM_INTERPOSE(int, pidfd_getfd, (int process, int descriptor, unsigned flags)) {
-  return add_descriptor(next_pidfd_getfd(process, descriptor, flags));
+  const int result = next_pidfd_getfd(process, descriptor, flags);
+  add_descriptor(result);
+  return result;
 }
 
 MPDGRAM_INTERPOSE(int, fcntl, (int descriptor, int command, ...)) {
@@ -142,15 +203,31 @@ MPDGRAM_INTERPOSE(long, syscall, (long number, ...)) {
   if (const auto result = filter_syscall(number, words)) {
     return *result;
   }
-  const long result =
-      next_syscall(number, words[0], words[1], words[2], words[3], words[4], words[5]);
+  const auto call_original = [&] {
+    return next_syscall(number, words[0], words[1], words[2], words[3], words[4], words[5]);
+  };
+  const auto descriptor = static_cast<int>(words[0]);
+  if (number == SYS_close && is_announcement_descriptor(descriptor)) {
+    return refuse_close();
+  }
+  if (number == kCloseRangeNumber) {
+    return close_around_announcements(words[0], words[1], [&](unsigned low, unsigned high) {
+      return static_cast<int>(call_kernel(number, low, high, words[2]));
+    });
+  }
+  if (replaces_descriptor(number)) {
+    return replace_descriptor(descriptor, static_cast<int>(words[1]), call_original);
+  }
+  const long result = call_original();
   if (number == SYS_recvmsg && result >= 0) {
-    invalidate_passed_descriptors(*to_pointer<msghdr>(words[1]));
+    add_passed_descriptors(*to_pointer<msghdr>(words[1]));
   }
   if (number == SYS_socket || number == kPidfdGetfdNumber) {
-    return add_descriptor(result);
+    add_descriptor(result);
   }
-  return duplicates_descriptor(number, words) ? add_duplicate(words[0], result) : result;
+  const bool is_duplicate =
+      number == SYS_dup || (number == SYS_fcntl && is_duplication(static_cast<int>(words[1])));
+  return is_duplicate ? add_duplicate(descriptor, result) : result;
 }
 
 long call_kernel_with_words(long number, long first, long second, long third, long fourth,

@@ -19,6 +19,7 @@
 #include "bindings/preload/interposition.h"
 #include "bindings/preload/latest_wait.h"
 #include "bindings/preload/queue_reader.h"
+#include "bindings/preload/read_retry.h"
 #include "runtime/io/clock.h"
 
 namespace mpdgram::preload {
@@ -227,9 +228,17 @@ auto make_epoll_filter(int epoll_descriptor, epoll_event* events) {
 }  // namespace
 
 MPDGRAM_INTERPOSE(int, poll, (pollfd * requests, nfds_t count, int timeout_ms)) {
-  return wait_for_events(
+  if (take_poll_timeout({requests, count}, timeout_ms)) {
+    requests->revents = 0;
+    return 0;
+  }
+  const int ready_count = wait_for_events(
       timeout_ms, [&](int time_ms) { return next_poll(requests, count, time_ms); },
       make_poll_filter({requests, count}));
+  if (ready_count > 0) {
+    record_poll({requests, count}, timeout_ms);
+  }
+  return ready_count;
 }
 
 MPDGRAM_INTERPOSE(int, ppoll,

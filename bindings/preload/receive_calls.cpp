@@ -58,7 +58,7 @@ MPDGRAM_INTERPOSE(ssize_t, recvmsg, (int descriptor, msghdr* message, int flags)
   }
   const ssize_t size = next_recvmsg(descriptor, message, flags);
   if (size >= 0) {
-    invalidate_passed_descriptors(*message);
+    add_passed_descriptors(*message);
   }
   return size;
 }
@@ -75,7 +75,7 @@ MPDGRAM_INTERPOSE(int, recvmmsg,
   }
   const int filled_count = next_recvmmsg(descriptor, messages, count, flags, timeout);
   for (int index = 0; index < filled_count; ++index) {
-    invalidate_passed_descriptors(messages[index].msg_hdr);
+    add_passed_descriptors(messages[index].msg_hdr);
   }
   return filled_count;
 }

@@ -12,6 +12,7 @@
 #include "bindings/preload/interposition.h"
 #include "bindings/preload/latest_wait.h"
 #include "bindings/preload/queue_reader.h"
+#include "bindings/preload/read_retry.h"
 #include "runtime/io/clock.h"
 
 namespace mpdgram::preload {
@@ -52,9 +53,12 @@ class ReceiveCall {
     const int previous_errno = errno;
     while (read_queue() && wait_for_datagram()) {
     }
+    const Report report = socket_.get_report();
+    record_receive_call(socket_, filled_count_ == 0 && errno == EAGAIN && report.is_revoked &&
+                                     report.is_description());
     if (filled_count_ == 0) {
       // EAGAIN tells the program that the datagram is gone, and an error may have been its event.
-      if (errno == EAGAIN || (errno != EINTR && !socket_.get_report().is_description())) {
+      if (errno == EAGAIN || (errno != EINTR && !report.is_description())) {
         socket_.set_report({});
       }
       return -1;
@@ -241,7 +245,7 @@ std::optional<ssize_t> filter_read(int descriptor, void* buffer, size_t size) {
   return filter_readv(descriptor, &vector, 1);
 }
 
-void invalidate_passed_descriptors(msghdr& message) {
+void add_passed_descriptors(msghdr& message) {
   for (cmsghdr* item = CMSG_FIRSTHDR(&message); item != nullptr;
        item = CMSG_NXTHDR(&message, item)) {
     if (item->cmsg_level != SOL_SOCKET || item->cmsg_type != SCM_RIGHTS) {
@@ -251,7 +255,7 @@ void invalidate_passed_descriptors(msghdr& message) {
          offset += sizeof(int)) {
       int descriptor = 0;
       std::memcpy(&descriptor, CMSG_DATA(item) + offset, sizeof(descriptor));
-      invalidate_descriptor(descriptor);
+      add_descriptor(descriptor);
     }
   }
 }

@@ -24,6 +24,6 @@ namespace mpdgram::preload {
 /// Calls libc's recvmsg, which is a cancellation point.
 ssize_t call_original_recvmsg(int descriptor, msghdr* message, int flags);
 /// Must follow an original call that has filled `message`, which may have passed UDP sockets.
-void invalidate_passed_descriptors(msghdr& message);
+void add_passed_descriptors(msghdr& message);
 
 }  // namespace mpdgram::preload

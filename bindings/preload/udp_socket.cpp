@@ -1,5 +1,6 @@
 #include "bindings/preload/udp_socket.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -8,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <cstring>
 #include <utility>
 
@@ -65,6 +67,13 @@ bool is_selected_port(const SocketName& name) {
          std::ranges::count(settings.ports, ntohs(name.ipv4.sin_port)) > 0;
 }
 
+void raise_udp_descriptor_end(std::size_t descriptor) {
+  const std::size_t end = std::min(descriptor + 1, descriptor_cache.size());
+  for (std::size_t known_end = udp_descriptor_end;
+       known_end < end && !udp_descriptor_end.compare_exchange_weak(known_end, end);) {
+  }
+}
+
 /// Returns the cache entry for `descriptor`, whose socket has `inode` unless that is 0.
 std::uint32_t classify_descriptor(int descriptor, std::uint32_t inode) {
   SocketName name{};
@@ -80,12 +89,28 @@ std::uint32_t classify_descriptor(int descriptor, std::uint32_t inode) {
     return kOtherFile;
   }
   enable_arrival_times(descriptor);
-  const std::size_t end = std::min<std::size_t>(descriptor + 1, descriptor_cache.size());
-  for (std::size_t known_end = udp_descriptor_end;
-       known_end < end && !udp_descriptor_end.compare_exchange_weak(known_end, end);) {
-  }
+  raise_udp_descriptor_end(descriptor);
   announce_socket({descriptor, inode}, get_settings().has_port_list());
   return inode;
+}
+
+/// A daemon may send nothing to an inherited socket until it is announced.
+[[gnu::constructor]] void add_inherited_descriptors() {
+  const ErrnoGuard errno_guard;
+  const long directory =
+      call_kernel(SYS_openat, AT_FDCWD, "/proc/self/fd", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  alignas(dirent64) std::array<char, 4096> buffer{};
+  for (long size = 0;
+       (size = call_kernel(SYS_getdents64, directory, buffer.data(), buffer.size())) > 0;) {
+    for (long offset = 0; offset < size;) {
+      const auto* const entry = reinterpret_cast<const dirent64*>(&buffer[offset]);
+      if (entry->d_name[0] != '.') {
+        add_descriptor(std::strtol(entry->d_name, nullptr, 10));
+      }
+      offset += entry->d_reclen;
+    }
+  }
+  call_kernel(SYS_close, directory);
 }
 
 }  // namespace
@@ -117,10 +142,25 @@ std::optional<UdpSocket> find_udp_socket(int descriptor) {
   return UdpSocket{descriptor, value};
 }
 
-void invalidate_descriptor(long descriptor) {
+void add_descriptor(long descriptor) {
   if (const auto index = static_cast<std::size_t>(descriptor); index < descriptor_cache.size()) {
     descriptor_cache[index].store(kUnclassified);
   }
+  (void)find_udp_socket(static_cast<int>(descriptor));
+}
+
+void copy_classification(long descriptor, long duplicate) {
+  if (static_cast<std::size_t>(duplicate) >= descriptor_cache.size()) {
+    return;
+  }
+  const auto index = static_cast<std::size_t>(descriptor);
+  const std::uint32_t value =
+      index < descriptor_cache.size() ? descriptor_cache[index].load() : kUnclassified;
+  const bool is_inode = value != kUnclassified && value < kBeingClassified;
+  if (is_inode) {
+    raise_udp_descriptor_end(duplicate);
+  }
+  descriptor_cache[duplicate].store(is_inode ? value : kUnclassified);
 }
 
 std::optional<int> find_classified_descriptor(std::uint32_t inode) {

@@ -52,8 +52,12 @@ class UdpSocket {
 
 /// Returns nothing for any other descriptor, in most cases without a system call. Keeps errno.
 [[nodiscard]] std::optional<UdpSocket> find_udp_socket(int descriptor);
-/// Must follow every call that may have made `descriptor` a UDP socket. Ignores a negative one.
-void invalidate_descriptor(long descriptor);
+/// Must follow every call that may have given the process a UDP socket as `descriptor`, and
+/// announces it. Ignores a negative one. Keeps errno.
+void add_descriptor(long descriptor);
+/// Must follow every duplication. It makes no system call, since after vfork the memory is that of
+/// a process with other descriptors. Ignores a negative `duplicate`.
+void copy_classification(long descriptor, long duplicate);
 /// Returns 0 if `descriptor` is no socket.
 [[nodiscard]] std::uint32_t read_socket_inode(int descriptor);
 

@@ -324,6 +324,18 @@ assert not is_announced(inode) and len(os.listdir("/proc/self/fd")) < 10
     assert (result.returncode, result.stderr) == (0, "")
 
 
+def test_inherited_socket_is_announced_before_its_first_use(mpdgram_binary: Path) -> None:
+    program = """
+import os, socket
+os.closerange(3, 1024)
+socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).connect(f"\\0mpdgram-exec/{os.fstat(0).st_ino}/0")
+"""
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", 0))
+        subprocess.run([mpdgram_binary, "exec", "--", sys.executable, "-c", program],
+                       stdin=receiver.fileno(), check=True, timeout=60)
+
+
 def run_reader(mpdgram_binary: Path, channel: MockChannel, program: str,
                *launcher: str) -> subprocess.CompletedProcess[str]:
     """Runs the Python `program` on a socket, its standard input, with two queued datagrams."""

@@ -6,6 +6,7 @@
 
 #include <future>
 
+#include "known_issues/expected_failure.h"
 #include "preload/channel_fixture.h"
 
 namespace mpdgram::preload {
@@ -43,6 +44,51 @@ TEST_F(ReportTest, ReadFailsOnceIfPeekedDatagramHasExpired) {
   EXPECT_EQ(receive_text(descriptor), "EAGAIN");
   EXPECT_EQ(receive_text(descriptor), "other");
   EXPECT_THAT(take_receipts(), ElementsAre("expired stale", "read other"));
+}
+
+TEST_F(ReportTest, ReadThatIsRepeatedAfterPollTimesOutIfPeekedDatagramHasExpired) {
+  ASSERT_EQ(fcntl(descriptor, F_SETFL, O_NONBLOCK), 0);
+  const auto receive_with_timeout = [&] {  // As CPython does.
+    std::string text = "EAGAIN";
+    for (pollfd request{descriptor, POLLIN, 0}; text == "EAGAIN";) {
+      text = poll(&request, 1, 60'000) == 1 ? receive_text(descriptor) : "timeout";
+    }
+    return text;
+  };
+  for (const bool is_peek : {true, false}) {
+    expire_after([&] {
+      return is_peek ? receive_text(descriptor, MSG_PEEK, 1) == "s"
+                     : read_next_size(descriptor) == 5;
+    });
+    send_datagram("longer");
+    ASSERT_EQ(receive_with_timeout(), "timeout");
+    EXPECT_EQ(receive_with_timeout(), "longer");
+    EXPECT_THAT(take_receipts(), ElementsAre("expired stale", "read longer"));
+  }
+}
+
+TEST_F(ReportTest, EventLoopGetsNoEarlyTimeoutAfterFailedRead) {
+  pollfd request{descriptor, POLLIN, 0};
+  expire_after([&] {
+    return poll(&request, 1, 1) == 1 && receive_text(descriptor, MSG_PEEK | MSG_DONTWAIT, 1) == "s";
+  });
+  send_datagram("other");
+  EXPECT_EQ(receive_text(descriptor), "EAGAIN");
+  EXPECT_EQ(poll(&request, 1, 60'000), 1);
+}
+
+TEST_F(ReportTest, ReadThatIsRepeatedAfterEpollGetsNoOtherDatagram) {
+  const int epoll_descriptor = epoll_create1(0);
+  epoll_event event{EPOLLIN, {}};
+  ASSERT_EQ(epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event), 0);
+  expire_after([&] { return receive_text(descriptor, MSG_PEEK | MSG_DONTWAIT, 1) == "s"; });
+  send_datagram("other");
+  ASSERT_EQ(receive_text(descriptor, MSG_DONTWAIT), "EAGAIN");
+  const bool is_replaced = epoll_wait(epoll_descriptor, &event, 1, 60'000) == 1 &&
+                           receive_text(descriptor, MSG_DONTWAIT) == "other";
+  close(epoll_descriptor);
+  expect_known_issue("A runtime that hides EAGAIN can read another datagram than the peeked one",
+                     !is_replaced, "the repeated read returns the next datagram");
 }
 
 TEST_F(ReportTest, OnlyDatagramOfSameSizeReplacesOneThatFionreadHasDescribed) {
