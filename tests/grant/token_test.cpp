@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "grant/test_grants.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::grant {
 namespace {
@@ -115,6 +116,13 @@ TEST(PatternTest, WildcardStandsForAnyText) {
   for (const char* pattern : {"", "sf-1", "f-17", "SF-*", "sf-17*7", "*1*1*", "sf-1*17", "*-"}) {
     EXPECT_FALSE(matches_pattern(pattern, "sf-17")) << pattern;
   }
+}
+
+TEST_F(TokenTest, AcceptsAlgorithmNameOfRfc9864) {
+  ASSERT_TRUE(parse_token(patch_token(0, R"({"alg":"EdDSA"})")));
+  expect_known_issue("Some ordinary set-ups fail",
+                     parse_token(patch_token(0, R"({"alg":"Ed25519"})")).has_value(),
+                     "a token whose \"alg\" is Ed25519 is refused");
 }
 
 }  // namespace

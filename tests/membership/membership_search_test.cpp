@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "known_issues/expected_failure.h"
 #include "membership/changing_fleet.h"
 #include "membership/test_gateways.h"
 
@@ -484,6 +485,43 @@ TEST_P(MembershipSearchTest, ThiefNeverControlsRobotThatReachesOneHonestGateway)
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MembershipSearchTest, testing::Range<std::uint64_t>(0, kTestCount));
+
+/// Returns true if a robot reaches a new gateway after `list_count` lists of 1,000 new entries.
+bool can_reach_new_gateway(unsigned list_count) {
+  constexpr unsigned kEntryCount = 1000;
+  ChangingFleet fleet{3, 1};
+  const std::array keys{fleet.draw_key(), fleet.draw_key()};
+  const GatewayAddress old_entry = ChangingFleet::make_entry(0, keys[0]);
+  const GatewayAddress new_entry = ChangingFleet::make_entry(1, keys[1]);
+  fleet.start_gateway(0, {keys[0]}, {});
+  fleet.start_robot({old_entry});
+  for (unsigned version = 1; version <= list_count + 1; ++version) {
+    std::vector<GatewayAddress> entries{old_entry};
+    for (unsigned index = 0; version <= list_count && index < kEntryCount; ++index) {
+      const unsigned number = version * kEntryCount + index;
+      entries.push_back({make_gateway(number).public_key, fmt::format("host-2:{}", number)});
+    }
+    if (version > list_count) {
+      entries.push_back(new_entry);
+    }
+    fleet.publish_list(0, sign_test_list(make_list(version, entries)));
+    for (int step = 0; step < 120 && fleet.get_membership().get_list_version() < version; ++step) {
+      fleet.run_for(1s);
+    }
+    EXPECT_EQ(fleet.get_membership().get_list_version(), version);
+  }
+  fleet.start_gateway(1, {keys[1]}, {});
+  fleet.run_for(5s);
+  fleet.stop_gateway(0);
+  fleet.run_for(20s);
+  return std::ranges::count(fleet.take_connected_keys(), new_entry.public_key) > 0;
+}
+
+TEST(OpenMembershipIssueTest, RobotUsesNewGatewayAfterNineThousandListEntries) {
+  ASSERT_TRUE(can_reach_new_gateway(1));
+  expect_known_issue("Old gateway entries are never forgotten", can_reach_new_gateway(9),
+                     "the robot never connects to the new gateway");
+}
 
 }  // namespace
 }  // namespace mpdgram::membership

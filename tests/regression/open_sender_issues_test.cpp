@@ -361,5 +361,58 @@ TEST(OpenSenderIssueTest, ControlIsOnTimeOnHopThatLongLifetimesOverload) {
   expect_known_miss("Long lifetimes displace shorter ones on a full link", ratio, kPromisedRatio);
 }
 
+TEST(OpenSenderIssueTest, PastCongestionOfSurvivorCausesNoRefusalAtFailover) {
+  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 15
+    warmup_s = 13
+    robots = 6
+    bottleneck = [{name = "hop", rate_mbps = 50}]
+    path = [{name = "a", delay_ms = 10, jitter_ms = 3, grant_interval_ms = 5, harq_percent = 10, rate_mbps = 10},
+            {name = "b", delay_ms = 15, jitter_ms = 5, grant_interval_ms = 5, harq_percent = 10, rate_mbps = 10, via = ["hop"]}]
+    event = [{at_s = 3, until_s = 6, bottleneck = "hop", cross_traffic_mbps = 60},
+             {at_s = 13, path = "a", state = "blackhole"}])"},
+                                                  3);
+  expect_known_miss("Past congestion causes refusals at a failover", ratio, kPromisedRatio);
+}
+
+TEST(OpenSenderIssueTest, FramesReturnAfterShortDipOfOrdinaryModem) {
+  const double ratio = compute_mean_on_time_ratio({R"(
+    duration_s = 16
+    warmup_s = 10
+    robots = 12
+    traffic = [{priority = "high", rate_pps = 20, size_bytes = 200}, {rate_pps = 30},
+               {priority = "low", rate_pps = 150, burst = 10}]
+    path = [{name = "a", delay_ms = 25, jitter_ms = 5, grant_interval_ms = 5, harq_percent = 10, rate_mbps = 20}]
+    event = [{at_s = 3, until_s = 5, path = "a", rate_mbps = 0.4}])"},
+                                                  4);
+  expect_known_miss("Refusals outlast a dip of a link", ratio, kPromisedRatio);
+}
+
+TEST(OpenSenderIssueTest, StandbyWithLowMtuRefusesNothingAtFailover) {
+  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 13.5
+    warmup_s = 10.5
+    robots = 6
+    group = [{start_s = 0.01}]
+    path = [{name = "a", delay_ms = 22, rate_mbps = 10},
+            {name = "b", delay_ms = 15, rate_mbps = 10, mtu_bytes = 1280, priority = 1}]
+    event = [{at_s = 10, path = "a", state = "blackhole"}])"},
+                                                  3);
+  expect_known_miss("A robot's first large datagrams are lost on a path with a low MTU", ratio,
+                    kPromisedRatio);
+}
+
+TEST(OpenSenderIssueTest, RobotLeavesPrimaryWithBurstLossForGoodStandby) {
+  const double ratio = compute_mean_on_time_ratio({kMixedTraffic, R"(
+    duration_s = 30
+    warmup_s = 10
+    robots = 6
+    path = [{name = "a", delay_ms = 20, loss_percent = 3, loss_burst = 10},
+            {name = "b", delay_ms = 25, priority = 1}])"},
+                                                  3);
+  // The standby is lossless, so a robot that has left the primary misses nothing.
+  expect_known_miss("A lossy primary is kept beside a good standby", ratio, 0.997);
+}
+
 }  // namespace
 }  // namespace mpdgram::simulator

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "known_issues/expected_failure.h"
 #include "lab/scenario/loader.h"
 #include "regression/simulation_report.h"
 
@@ -107,6 +108,18 @@ TEST(OperatorRouteTest, FaultsOfOwnLinksMoveNobodyWhileAnotherGatewayIsUnreachab
     {at_s = 10, until_s = 11, path = "lte", state = "blackhole", direction = "down"},
     {at_s = 13, until_s = 16, operator = "driver", delay_ms = 200})"),
             count_moves(""));
+}
+
+TEST(OperatorRouteTest, RobotLeavesGatewayWhoseOperatorRouteLosesHalfOfItsPackets) {
+  double min_ratio = 1;
+  for (const int index : {0, 1}) {
+    const Report report =
+        simulate_takeover(2, fmt::format("duration_s = 14\nevent = [{}]",
+                                         make_link_event(3, index, "loss_percent = 50")));
+    min_ratio = std::min(min_ratio, report.get_number("/takeovers/last_second/on_time_ratio"));
+  }
+  expect_known_issue("A takeover stays on a lossy route", min_ratio >= kPromisedRatio,
+                     fmt::format("{:.3f} is on time 10 s after the onset", min_ratio));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Four cameras of up to 3 Mbit/s that follow the published rate.
 
+#include "known_issues/expected_failure.h"
 #include "regression/simulation_report.h"
 
 namespace mpdgram::simulator {
@@ -81,6 +82,24 @@ TEST(PublishedRateTest, CamerasFollowNarrowOperatorLinkFromTheStart) {
     EXPECT_GT(get_megabits_per_second(report, 8.5, "/takeovers/uplink"), 2.5) << link;
     EXPECT_GT(report.get_number("/takeovers/uplink/on_time_ratio"), kPromisedRatio) << link;
   }
+}
+
+TEST(PublishedRateTest, CameraRegainsFullRateAfterTwoDips) {
+  const auto measure_rate = [](std::string_view second_dip) {
+    const Report report = simulate_parts(
+        {R"(duration_s = 30
+          warmup_s = 22
+          traffic = [{priority = "low", rate_pps = 180, burst = 6, size_bytes = 1250, follows_rate = true}]
+          path = [{name = "a", delay_ms = 10, rate_mbps = 100}])",
+         fmt::format("event = [{{at_s = 3, until_s = 6, path = 'a', rate_mbps = 0.5}}, {}]",
+                     second_dip)});
+    return get_megabits_per_second(report, 8);
+  };
+  constexpr double kMinRateMbps = 0.9 * 1.8;
+  ASSERT_GE(measure_rate(""), kMinRateMbps);
+  const double rate = measure_rate("{at_s = 14, until_s = 17, path = 'a', rate_mbps = 0.5}");
+  expect_known_issue("A camera's bit rate stays low on idle links", rate >= kMinRateMbps,
+                     fmt::format("{:.2f} Mbit/s from 5 s after the second dip", rate));
 }
 
 }  // namespace
