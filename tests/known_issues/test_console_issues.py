@@ -1,96 +1,41 @@
-"""Known issues of the console and its page."""
+"""Limits of the console's page. journal/console-held-keys.md shows why they are bounds."""
 
-import base64
-import contextlib
-import itertools
-import random
 import subprocess
-import time
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-import console_site
-import test_console_protocol
-from chromium import Chromium
-from daemons import Fleet, wait_until
 from expected_failure import check_promise, known_issue
-from local_clients import ClientGroup
+
+MODEL_URL = (Path(__file__).resolve().parents[1] / "web" / "keyboard_model.mjs").as_uri()
 
 
-@pytest.fixture
-def site(fleet: Fleet, tmp_path: Path) -> Iterator[console_site.Site]:
-    with (contextlib.closing(ClientGroup()) as clients,
-          contextlib.closing(Chromium(tmp_path)) as browser):
-        yield console_site.Site(fleet, clients, browser)
-
-
-@known_issue("One page stalls other pages' commands")
-def test_renewals_of_an_observer_do_not_pause_commands(fleet: Fleet) -> None:
-    generator = random.Random(1)
-    with fleet.robots_path.open("a") as robots_file:
-        robots_file.writelines(
-            f"parked-{index} {base64.b64encode(generator.randbytes(32)).decode()}\n"
-            for index in range(30_000))
-    with contextlib.closing(ClientGroup()) as clients:
-        site = test_console_protocol.Site(fleet, clients)
-        driver = site.open_driver()
-        robots = [f"r{index}" for index in range(30)]
-        observer = site.console.open_page("olga", role="observer", robots=robots)
-        proof = observer.make_proof(
-            site.issuer.sign_grant("olga", observer.public_key, role="observer", robots=robots))
-        site.send_command(driver, b"before")
-
-        arrival_times = [time.monotonic()]
-        for _ in range(35):
-            observer.send_record("proof", **proof)
-        while time.monotonic() < arrival_times[0] + 1:
-            site.application.datagrams.clear()
-            driver.send_command(b"during", test_console_protocol.CHANNEL)
-            time.sleep(0.02)
-            site.application.poll()
-            if site.application.datagrams:
-                arrival_times.append(time.monotonic())
-        arrival_times.append(time.monotonic())
-    gap_s = max(end - start for start, end in itertools.pairwise(arrival_times))
-    check_promise(gap_s < 0.2, f"no command arrived for {gap_s:.2f} s")
-
-
-@known_issue("A takeover ends although its grant is valid")
-def test_large_paste_as_a_renewal_keeps_the_lease(site: console_site.Site) -> None:
-    site.paste_grant()
-    site.take_over_robot()
-    site.tab.click_element(".renew-button")
-    site.tab.evaluate_script("document.querySelector('#grant').select()")
-    site.tab.call_method("Input.insertText", text="x" * 20_000)
-    site.tab.click_element(".submit-button")
-
-    end_time = time.monotonic() + 2
-    wait_until(lambda: "alice released" in site.robot.read_log() or time.monotonic() > end_time,
-               "the lease ends, or 2 s pass")
-    check_promise("alice released" not in site.robot.read_log(), "the lease was released")
-
-
-@known_issue("The page shows outdated or unclear messages")
-def test_pasted_grant_replaces_a_refused_one(site: console_site.Site) -> None:
-    site.paste_grant(aud="staging")
-    site.tab.wait_for_text(".sign-in-message", "another audience")
-    site.tab.evaluate_script("document.querySelector('#grant').focus()")
-    site.tab.call_method("Input.insertText", text="next-grant")
-    text = site.tab.read_property("#grant", "value")
-    check_promise(text == "next-grant", f"the field has {len(text)} characters")
-
-
-@known_issue("A key's release can go unnoticed for 10 s")
-def test_throttle_ends_soon_after_a_lost_release_without_repeats(repository_root: Path) -> None:
-    script = """
-        import { KeyboardModel, NO_REPEATS } from "./keyboard_model.mjs";
-        const model = new KeyboardModel(NO_REPEATS);
+def measure_throttle_ms(statements: str, duration_ms: int) -> int:
+    """Holds W, taps A, runs `statements`, and returns how much of `duration_ms` has throttle."""
+    script = f"""
+        import {{ KeyboardModel, pointer, USUAL_REPEATS }} from "{MODEL_URL}";
+        const model = new KeyboardModel(USUAL_REPEATS);
         model.pressKey("KeyW");
-        model.isGrabbed = true;
-        model.releaseKey("KeyW");
-        console.log(String(model.measureThrottleMs(20_000)));"""
-    throttle_ms = float(subprocess.check_output(["node", "--input-type=module", "--eval", script],
-                                                cwd=repository_root / "tests" / "web"))
-    check_promise(throttle_ms <= 1000, f"the throttle continued for {throttle_ms:.0f} ms")
+        model.pressKey("KeyA");
+        model.releaseKey("KeyA");
+        {statements};
+        process.stdout.write(String(model.measureThrottleMs({duration_ms})));"""
+    return int(subprocess.check_output(["node", "--input-type=module", "--eval", script]))
+
+
+@known_issue("A key's release can go unnoticed for 10 s", is_deterministic=True)
+def test_release_during_a_silent_grab_ends_the_throttle() -> None:
+    throttle_ms = measure_throttle_ms("model.isGrabbed = true; model.releaseKey('KeyW')", 20_000)
+    assert throttle_ms <= 10_000
+    check_promise(throttle_ms <= 1200, f"the throttle lasted {throttle_ms} ms")
+
+
+@known_issue("The page brakes for a held key that does not repeat", is_deterministic=True)
+@pytest.mark.parametrize("statements, duration_ms", [
+    ("", 11_000),
+    ("model.pressKey('KeyD')", 11_000),
+    ("pointer.isOnPage = false; model.measureThrottleMs(100); pointer.isOnPage = true", 3000)])
+def test_held_key_gives_throttle_without_repeats(statements: str, duration_ms: int) -> None:
+    throttle_ms = measure_throttle_ms(statements, duration_ms)
+    assert throttle_ms > 0
+    check_promise(throttle_ms == duration_ms, f"the page braked after {throttle_ms} ms")

@@ -1,11 +1,14 @@
 """Known issues of the video elements."""
 
+import contextlib
 import itertools
 import signal
 import time
 
-from daemons import Link, wait_until
+import test_operator_daemon
+from daemons import Fleet, Link, wait_until
 from expected_failure import check_promise, known_issue
+from local_clients import ClientGroup
 from pipelines import Gst, Pipelines
 
 
@@ -44,3 +47,36 @@ def test_drifting_timestamps_add_no_delay(link: Link) -> None:
         wait_until(push_frame, "40 frames arrive")
         delay_ms = receiver.get_element("source").get_property("pipeline-delay")
     check_promise(delay_ms < 1000, f"the delay is {delay_ms} ms")
+
+
+@known_issue("A viewer keeps showing a released robot")
+def test_source_without_robot_stops_at_the_release(fleet: Fleet) -> None:
+    with contextlib.closing(ClientGroup()) as clients, Pipelines() as pipelines:
+        site = test_operator_daemon.Site(fleet, clients)
+        console = site.start_operator("alice")
+        pipelines.start_sender(site.daemons["r1"], "channel=10 lifetime=1000")
+        console.client.observe_robot("r1")
+        receiver = pipelines.start_receiver(site.daemons["alice"], "channel=10")
+        peer = site.acquire_lease(console, "r1")
+        receiver.wait_for_frames()
+
+        console.client.release_lease()
+        site.wait_for_access(console, peer, lease=test_operator_daemon.NONE)
+        time.sleep(0.5)
+        initial_count = len(receiver.frames)
+        time.sleep(1)
+        frame_count = len(receiver.frames) - initial_count
+    check_promise(frame_count == 0, f"{frame_count} frames followed the release")
+
+
+@known_issue("A metered backup or Opus wastes data")
+def test_opus_packets_are_about_as_large_as_their_audio(link: Link) -> None:
+    with contextlib.closing(ClientGroup()) as clients, Pipelines() as pipelines:
+        application = clients.attach_client(link.gateway, [11])
+        pipelines.start_sender(link.robot, "channel=11 lifetime=1000",
+                               "audioconvert ! audioresample ! opusenc bitrate=32000",
+                               "audiotestsrc is-live=true")
+        clients.wait_until(lambda: len(application.datagrams) >= 50, "50 packets arrive")
+        sizes = sorted(map(len, application.get_payloads()))
+    median_size = sizes[len(sizes) // 2]
+    check_promise(median_size <= 200, f"80 bytes of audio take {median_size} bytes")
