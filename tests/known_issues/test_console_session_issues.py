@@ -31,11 +31,11 @@ def test_renewals_of_an_observer_do_not_pause_commands(fleet: Fleet) -> None:
     with fleet.robots_path.open("a") as robots_file:
         robots_file.writelines(
             f"parked-{index} {base64.b64encode(generator.randbytes(32)).decode()}\n"
-            for index in range(30_000))
+            for index in range(100_000))
     with contextlib.closing(ClientGroup()) as clients:
         site = test_console_protocol.Site(fleet, clients)
         driver = site.open_driver()
-        robots = [f"r{index}" for index in range(30)]
+        robots = [f"parked-{index}" for index in range(99_970, 100_000)]
         observer = site.console.open_page("olga", role="observer", robots=robots)
         proof = observer.make_proof(
             site.issuer.sign_grant("olga", observer.public_key, role="observer", robots=robots))
