@@ -42,6 +42,9 @@ A `keyup` is only lost if input goes elsewhere, and a person causes that with th
 | Since the key's latest event, the pointer has crossed the page's edge or was cancelled, or a function key was pressed. Or the pointer is off the page, and no key repeats | 1.2 s from that event, which covers the usual delays of a first repeat |
 | Otherwise | 10 s from the key's own latest event, with a warning after 7 s. That is the bound's case |
 
+Another key's events count as a key's own only while the repeats have passed from key to key without a release or a pause of 1.2 s. Two keys can therefore stay held indefinitely.
+A grab that begins and ends within that pause is missed while the second key repeats, because two keys that are pressed together have the same events.
+
 When one key ends so, all held keys become *unknown*. The page brakes and names them, until each is pressed or released, or the driver asks for throttle anew. Repeats revive none, so the robot never starts by itself.
 Each axis follows only its latest key, so the opposite key ends a lost one for good.
 Space makes the throttle keys unknown. Otherwise a stuck key would start the robot at the brake's release.

@@ -54,7 +54,8 @@ for (const repeats of [
 
   test(`other keys do not prolong a key whose release is lost, with ${JSON.stringify(repeats)}`, () => {
     const model = createModelWithLostRelease(repeats);
-    let throttleMs = 0;
+    // A sooner press has the events of two keys that are pressed together.
+    let throttleMs = model.measureThrottleMs(1200);
     for (const code of ["KeyA", "KeyD", "KeyQ", "KeyA", "KeyD"]) {
       model.pressKey(code);
       throttleMs += model.measureThrottleMs(4000);
@@ -203,4 +204,14 @@ test("acknowledged commands that no application reads are lost", async () => {
   await measureCommands(meter, 20, async () => ({ outcome: "unknown" }));
   await measureCommands(meter, 50, () => new Promise(() => {}));
   assert.equal(meter.getRatio(), 0);
+});
+
+test("two keys that stay held give throttle for as long as one repeats", () => {
+  const model = new KeyboardModel(USUAL_REPEATS);
+  model.pressKey("KeyW");
+  assert.equal(model.measureThrottleMs(2000), 2000);
+  model.pressKey("KeyA");
+  assert.equal(model.measureThrottleMs(60_000), 60_000);
+  model.isGrabbed = true;
+  assert.ok(model.measureThrottleMs(20_000) <= 1200);
 });

@@ -25,7 +25,7 @@ const RAMP_DURATION_MS = 400;
 const REPEAT_TOLERANCE_MS = 500;
 /** Between a key's own events, once the page may have missed input. It covers a repeat's delay. */
 const KEY_EVENT_TIMEOUT_MS = 1200;
-/** Between a key's own events in any case. Another key's events do not show that it is held. */
+/** Since the latest evidence for a key in any case. */
 const SILENCE_TIMEOUT_MS = 10_000;
 const SILENCE_WARNING_MS = 7000;
 /** @type {Partial<Record<Action, string>>} */
@@ -48,6 +48,8 @@ function getKeyName(code) {
 export class Keyboard {
   /** @type {Map<string, {pressTime: number, eventTime: number}>} By their codes. */
   #heldKeys = new Map();
+  /** @type {Set<string>} The held keys since whose own latest event some key has always repeated. */
+  #monitoredKeys = new Set();
   /** @type {Set<string>} The codes of keys that may be held or released. */
   #unknownKeys = new Set();
   /** @type {Set<Action>} Since the latest `clearPresses`, so that no short press is lost. */
@@ -177,6 +179,7 @@ export class Keyboard {
       }
     }
     this.#heldKeys.set(code, { pressTime, eventTime });
+    this.#monitoredKeys.add(code);
     if (isRepeat) {
       return;
     }
@@ -194,6 +197,7 @@ export class Keyboard {
 
   /** @param {KeyboardEvent} event */
   #handleKeyUp(event) {
+    this.#monitoredKeys.clear();
     this.#recordEvent(event);
     this.#heldKeys.delete(event.code);
     this.#unknownKeys.delete(event.code);
@@ -210,6 +214,14 @@ export class Keyboard {
         ? event.timeStamp - previous.timeStamp + REPEAT_TOLERANCE_MS
         : Infinity;
     this.#latestEvent = event;
+    // While the repeats pass from key to key without a pause, no release can have gone elsewhere.
+    for (const code of this.#monitoredKeys) {
+      const key = this.#heldKeys.get(code);
+      const minTime = Math.max(this.#diversionTime, performance.now() - KEY_EVENT_TIMEOUT_MS);
+      if (key && event.repeat && key.eventTime > minTime) {
+        key.eventTime = performance.now();
+      }
+    }
     this.#repeatDeadline = performance.now() + timeoutMs;
     this.#repeatTime = event.repeat ? performance.now() : this.#repeatTime;
   }
