@@ -356,6 +356,69 @@ TEST_P(ReceiptWindowTest, FramesThatWaitWithinTheirLifetimeLoseNothing) {
 INSTANTIATE_TEST_SUITE_P(LocalAndRemote, ReceiptWindowTest,
                          testing::Combine(testing::Bool(), testing::Values(212'992, 8 << 20)));
 
+/// Four robots send 200 datagrams per second each. The application reads 4 in 3 ms until its socket
+/// is empty, and then sleeps for 100 ms. It is stopped once, for 400 ms.
+class BusyIntervalReaderTest : public ChannelFixture {
+ protected:
+  /// Returns the longest time from the end of a pause to a robot's latest overflow.
+  Duration measure_recovery_time(ReceiptMode mode) {
+    Duration recovery_time{};
+    for (Duration pause_end = 3400ms; pause_end < 3640ms; pause_end += 60ms) {
+      workers.clear();
+      get_application() = {};
+      get_application().buffer_size = 2 << 20;
+      config.receipt_mode = mode;
+      lifetime = 250ms;
+      open_channel(4);
+      for (Duration time{}, wake_time{}; time < 9s; time += 1ms) {
+        wake_time = time == pause_end - 400ms ? pause_end : wake_time;
+        if (time >= wake_time && !read_datagrams(time % 3ms == 0ms ? 2 : 1)) {
+          wake_time = time + 100ms;
+        }
+        if (const std::size_t robot_index = time / 1ms % 5;
+            robot_index < 4 && has_overflow_at_write(robot_index)) {
+          recovery_time = std::max(recovery_time, time - pause_end);
+        }
+        run_for(1ms);
+      }
+    }
+    return recovery_time;
+  }
+
+ private:
+  /// Returns false if the socket has fewer than `count` datagrams that the application uses.
+  bool read_datagrams(int count) {
+    while (count > 0 && get_application().get_unread_count() > 0) {
+      const VirtualDatagram datagram = get_application().read_datagram().value();
+      const bool is_used =
+          !requires_receipts(config) || network.now - datagram.arrival_time < lifetime;
+      count -= is_used ? 1 : 0;
+      if (requires_receipts(config)) {
+        send_receipt(datagram,
+                     is_used ? receipts::ReceiptType::read : receipts::ReceiptType::expired);
+      }
+    }
+    return count == 0;
+  }
+
+  bool has_overflow_at_write(std::size_t robot_index) {
+    const auto drop_count = get_drop_count(ChannelDropReason::application_overflow, robot_index);
+    write_datagram(std::string(1200, 'x'), robot_index);
+    return get_drop_count(ChannelDropReason::application_overflow, robot_index) > drop_count;
+  }
+};
+
+TEST_F(BusyIntervalReaderTest, WindowEndsAfterPause) {
+  EXPECT_LT(measure_recovery_time(ReceiptMode::always), 3s);
+  EXPECT_LT(measure_recovery_time(ReceiptMode::never), 3s);
+}
+
+TEST_F(BusyIntervalReaderTest, PauseLimitsNoRobotAfterwards) {
+  const Duration time = measure_recovery_time(ReceiptMode::always);
+  expect_known_issue("A pause of a busy application that reads at intervals limits robots for 2 s",
+                     time < 500ms, std::to_string(time / 1ms) + " ms");
+}
+
 /// Frames of 20 datagrams, and an application that empties its socket 85 ms after each.
 TEST_F(ConsumerMonitorTest, WindowEndsAfterSlowdownOfIntervalReader) {
   open_workers();

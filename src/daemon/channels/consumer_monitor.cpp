@@ -176,7 +176,7 @@ void ConsumerMonitor::remove_read_sends(TimePoint now) {
   while (!unread_.empty() && unread_.front().time < unread_time) {
     const UnreadSend send = unread_.pop_front();
     if (!has_receipts_) {
-      share_->remove_datagrams(send.size, now - send.time < queue.get_stall_timeout() * 2 / 5);
+      share_->remove_datagrams(now, send.size, now - send.time < queue.get_stall_timeout() * 2 / 5);
     }
   }
 }

@@ -15,6 +15,9 @@ constexpr std::size_t kMaxBurstSize = 512'000;
 /// It lasts twice as long if it is needed again within the first of these times.
 constexpr Duration kMinWindowDuration = 2s;
 constexpr Duration kMaxWindowDuration = 64s;
+/// From a prompt read to a refusal that renews the window. After a longer time, the application's
+/// sleep has filled the window, and not the flow's rate.
+constexpr Duration kMaxRenewalDelay = 10ms;
 /// Over about the latest kLossHistoryCount datagrams.
 constexpr double kOverflowLossRatio = 0.15;
 constexpr double kLossHistoryCount = 256;
@@ -36,7 +39,8 @@ ConsumerShare::~ConsumerShare() {
 
 bool ConsumerShare::allow_send(TimePoint now, bool is_nearly_full) {
   if (now < window_expiry_ && unread_size_ >= window_size_) {
-    if (window_size_ > kMinWindowSize) {  // Prompt reads have opened it, so it regulates the flow.
+    // Prompt reads have opened it, so it regulates the flow.
+    if (window_size_ > kMinWindowSize && now < prompt_read_time_ + kMaxRenewalDelay) {
       window_expiry_ = now + window_duration_;
     }
     return false;
@@ -73,8 +77,9 @@ void ConsumerShare::add_datagrams(const SendSize& size) {
   has_exceeded_mean_ = exceeds_mean();
 }
 
-void ConsumerShare::remove_datagrams(const SendSize& size, bool is_prompt) {
+void ConsumerShare::remove_datagrams(TimePoint now, const SendSize& size, bool is_prompt) {
   const std::size_t charge = std::min(estimate_charge(size), unread_size_);
+  prompt_read_time_ = is_prompt ? now : prompt_read_time_;
   if (!is_prompt) {
     window_size_ = std::max(window_size_, kMinWindowSize + charge / 2) - charge / 2;
   } else if (window_size_ < std::max(kMaxBurstSize, 2 * unread_size_)) {

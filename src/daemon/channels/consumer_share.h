@@ -30,7 +30,7 @@ class ConsumerShare {
 
   void add_datagrams(const SendSize& size);
   /// `is_prompt` is true if they were read within the target wait.
-  void remove_datagrams(const SendSize& size, bool is_prompt);
+  void remove_datagrams(TimePoint now, const SendSize& size, bool is_prompt);
 
  private:
   [[nodiscard]] bool exceeds_mean() const;
@@ -43,6 +43,7 @@ class ConsumerShare {
   bool has_overflow_ = false;  ///< Losses have started the window.
   std::size_t window_size_ = 0;
   Duration window_duration_{};
+  TimePoint prompt_read_time_ = kDistantPast;  ///< Of the latest.
   TimePoint window_expiry_ = kDistantPast;
 };
 

@@ -91,7 +91,7 @@ void ReceiptTracker::release_share(TimePoint now, std::size_t count, bool is_mis
   ConsumerShare& share = monitor_.get_share();
   for (; answered_count_ < count; ++answered_count_) {
     pending_[answered_count_].answer_time = now;
-    share.remove_datagrams({1, pending_[answered_count_].payload_size}, is_prompt);
+    share.remove_datagrams(now, {1, pending_[answered_count_].payload_size}, is_prompt);
   }
   has_missed_ |= is_missed;
   count_losses(now);
@@ -190,7 +190,7 @@ void ReceiptTracker::remove_settled_datagrams() {
   for (; !pending_.empty() && pending_.front().is_settled; ++first_index_) {
     const PendingDatagram datagram = pending_.pop_front();
     if (answered_count_ == 0) {
-      monitor_.get_share().remove_datagrams({1, datagram.payload_size}, false);
+      monitor_.get_share().remove_datagrams(datagram.deadline, {1, datagram.payload_size}, false);
     }
     for (std::size_t* const count : {&answered_count_, &examined_count_, &expired_count_}) {
       *count -= std::min<std::size_t>(*count, 1);
