@@ -14,7 +14,8 @@ A daemon drove two observed robots in turn. A UDP application saw its epoch decr
 
 ## Fix
 
-Each takeover starts an epoch, above all earlier ones of the daemon. The open one ends as in a planned move: `Connected` first, and then a `Reset` with `is_planned_move`.
+Each takeover starts an epoch, above all earlier ones of the daemon. That of an observation ends as in a planned move: `Connected` first, and then a `Reset` with `is_planned_move`.
+That of an earlier takeover ends first, with an ordinary `Reset`, and its open outcomes follow in the new epoch. The first version marked it as planned too, which hid the hole between the two leases.
 
 | Option | Why not |
 | --- | --- |
@@ -23,4 +24,4 @@ Each takeover starts an epoch, above all earlier ones of the daemon. The open on
 
 ## Test
 
-`OperatorStationTest.EachTakeoverOfConnectedRobotStartsGreaterEpoch` and `test_each_takeover_of_an_observed_robot_has_a_new_epoch`.
+`OperatorStationTest.EachTakeoverOfConnectedRobotStartsGreaterEpoch`, `UplinkWriterTest` and `test_each_takeover_of_an_observed_robot_has_a_new_epoch`.

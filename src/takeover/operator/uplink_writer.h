@@ -13,18 +13,25 @@ class UplinkWriter {
       : host_(host), peer_(peer), robot_name_(std::move(robot_name)) {}
 
   void write_event(const EventDetail& detail) {
+    if (const auto* access = std::get_if<AccessChange>(&detail)) {
+      is_observed_ = access->observation != AccessState::none;
+    }
     host_.write_event({peer_, epoch_, detail}, robot_name_);
   }
-  /// Ends an open epoch as a planned move does, so that its readers lose no queued datagram.
+  /// Ends an open epoch. An observation has no hole between the two, so its epoch ends as in a
+  /// planned move, and its readers lose no queued datagram.
   void write_connected(Epoch epoch) {
+    const bool is_reachable = std::exchange(is_reachable_, true) || epoch_ == 0;
+    if (epoch_ != 0 && !is_observed_) {
+      write_reset({ResetReason::closed});
+    }
     const Epoch previous = std::exchange(epoch_, epoch);
-    const bool was_reachable = std::exchange(is_reachable_, true);
     next_sequence_ = 0;
     write_event(Connected{});
     if (previous != 0) {
       host_.write_event({peer_, previous, Reset{ResetReason::closed, true}}, robot_name_);
-      set_reachability(was_reachable);
     }
+    set_reachability(is_reachable);
   }
   void write_reset(const Reset& reset) {
     write_event(reset);
@@ -58,6 +65,7 @@ class UplinkWriter {
   std::string robot_name_;
   Epoch epoch_ = 0;
   bool is_reachable_ = true;
+  bool is_observed_ = false;  ///< By the latest AccessChange.
   SequenceNumber next_sequence_ = 0;
 };
 
