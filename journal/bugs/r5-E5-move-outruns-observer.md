@@ -17,9 +17,12 @@ The robot had reconnected to the restarted gateway before the observer, whose at
 Each gateway states in its `OperatorNotice` how many observers' requests arrive there, and the robot waits until the new gateway has as many as the old one.
 A parked request does not count, since it may have old channels. Faster reconnects would only have shortened the race.
 
+The first version counted the wait from the standby's handshake alone. A model that tested it restarted the other gateway 2.8 s into a drain: the robot waited past the drain's end, and lost 1 s of datagrams.
+The wait now also ends 1.7 s after the drain's start. If the next gateway returns later than that, an observer can still miss the time that it needs to reconnect.
+
 ## Test
 
-`ObserverTest.MoveWaitsForObserverToReconnectToRestartedGateway`. Of 20 seeds of its scenario, 10 lost up to 9% of 5 s before, and none after.
+`ObserverTest.MoveWaitsForObserverToReconnectToRestartedGateway`. Of 20 seeds of its scenario, 10 lost up to 9% of 5 s before, and none after. `ObserverTest.MoveLateInDrainWaitsForNoObserver`.
 
 ## Cost
 

@@ -24,4 +24,5 @@ There is one rule with and without a hold. The old gateway has failed only if it
 
 ## Cost
 
-If the old gateway does fail inside a move, its `Reset` comes up to a round trip and 50 ms later. The new gateway's datagrams do not wait for that.
+If the old gateway does fail inside a move, its `Reset` comes up to a round trip and 50 ms later. Commands that wait for a lost one wait for that too, but never past their deadlines.
+On real processes, the longest pause of commands with a lifetime of 1 s rose from 301 to 361 ms on average. With the default lifetime it is unchanged, at 119 to 155 ms.

@@ -532,7 +532,8 @@ TimePoint Connector::prepare_activation(TimePoint now, const endpoint::Session& 
       now, *current, standby, latest_open_time_,
       {.is_permitted = is_move_permitted_ && !operator_locator_.is_missing_at(standby),
        .may_await_observers =
-           !policy_.is_leaving_faulty_gateway() && !operator_locator_.needs_standby()});
+           !policy_.is_leaving_faulty_gateway() && !operator_locator_.needs_standby(),
+       .drain_time = policy_.get_drain_time()});
 }
 
 bool Connector::is_standby_worse(TimePoint now, const endpoint::Session& current,

@@ -15,9 +15,11 @@ constexpr Duration kPauseTimeout = 1s;
 constexpr Duration kPreparationTimeout = kPauseTimeout + kMaxLifetime;
 /// One sample of the standby's delay or of its peer's clock may include the old connection's queue.
 constexpr Duration kStandbyProbeInterval = 20ms;
-/// An observer contacts a restarted gateway within 1 s. With this and kPreparationTimeout, a move
-/// still precedes the end of its gateway's drain.
+/// An observer contacts a restarted gateway within 1 s.
 constexpr Duration kObserverTimeout = 1200ms;
+/// Later in a drain, the wait for observers would leave less than kPreparationTimeout until the
+/// gateway closes the connection.
+constexpr Duration kMaxObserverWaitInDrain = 1700ms;
 
 std::uint32_t count_observers(const endpoint::Session& session) {
   return session.get_connection().get_operator_notice().observer_count;
@@ -29,6 +31,7 @@ TimePoint Departure::prepare(TimePoint now, const endpoint::Session& current,
                              const endpoint::Session& standby, TimePoint open_time,
                              Conditions conditions) {
   if (conditions.may_await_observers && now < open_time + kObserverTimeout &&
+      now - kMaxObserverWaitInDrain < conditions.drain_time &&
       count_observers(standby) < count_observers(current)) {
     observer_wait_end_ = now;
     conditions.is_permitted = false;

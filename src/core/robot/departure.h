@@ -18,6 +18,7 @@ class Departure {
     bool is_permitted =
         true;  ///< While it is false, only the preparation's timeout starts the move.
     bool may_await_observers = true;
+    TimePoint drain_time = kNever;  ///< When the current gateway began to drain, if it has.
   };
 
   /// Call it after every input to either session. `standby` was opened at `open_time`. Returns

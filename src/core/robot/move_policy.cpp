@@ -44,7 +44,7 @@ void MovePolicy::handle_move_request(TimePoint now, const wire::MoveRequest& req
   const bool is_second_move = is_failover_ && request.cause == wire::MoveCause::imbalance;
   const Duration dwell_time = is_second_move ? kFailoverDwellTime : kMinDwellTime;
   if (request.cause == wire::MoveCause::drain) {
-    is_draining_ = true;
+    drain_time_ = std::min(drain_time_, now);
   } else if (now - connect_time_ >= dwell_time || request.cause == wire::MoveCause::distance ||
              request.cause == wire::MoveCause::loss) {
     start_offer(now, request);
@@ -101,7 +101,7 @@ SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& ses
   // A move costs a congested path latency and fairness. But a queue on several paths may be the
   // gateway's own, which it cannot see, and which only moves can end.
   const bool is_path_congested = now < congestion_end_time_ && now >= common_queue_end_time_;
-  if (silence_.is_silent() || is_draining_ || is_busy || now >= migration_offer_expiry_time_ ||
+  if (silence_.is_silent() || is_draining() || is_busy || now >= migration_offer_expiry_time_ ||
       (migration_offer_ && migration_offer_->cause != wire::MoveCause::fault &&
        migration_offer_->cause != wire::MoveCause::loss && !offer_target_ &&
        ((session.is_driven() && !is_moving_nearer()) || is_path_congested))) {
@@ -110,7 +110,7 @@ SearchCause MovePolicy::update_cause(TimePoint now, const endpoint::Session& ses
   if (silence_.is_silent()) {
     return SearchCause::silence;
   }
-  if (is_draining_ && !is_busy) {
+  if (is_draining() && !is_busy) {
     return SearchCause::drain;
   }
   return migration_offer_ ? SearchCause::migration_offer : SearchCause::none;

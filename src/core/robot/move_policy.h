@@ -40,7 +40,9 @@ class MovePolicy {
   /// probes, so it is only for a likely failure, at a gateway that is not known to be overloaded,
   /// and on paths whose two round trips outlast the tolerance for a stall.
   [[nodiscard]] bool admit_early_probes(TimePoint now, const endpoint::Session& session);
-  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  [[nodiscard]] bool is_draining() const { return drain_time_ != kNever; }
+  /// Returns when the gateway first asked the robot to leave for good, or kNever.
+  [[nodiscard]] TimePoint get_drain_time() const { return drain_time_; }
   [[nodiscard]] bool is_leaving_for_loss() const {
     return migration_offer_ && migration_offer_->cause == wire::MoveCause::loss;
   }
@@ -72,7 +74,7 @@ class MovePolicy {
   connection::PathTimes path_change_times_;  ///< Only recent ones.
   SilenceDetector silence_;
   RateLimiter early_probes_;
-  bool is_draining_ = false;
+  TimePoint drain_time_ = kNever;
   /// A request to move that the robot need not follow.
   std::optional<wire::MoveRequest> migration_offer_;
   TimePoint migration_offer_expiry_time_;
