@@ -333,6 +333,7 @@ TEST_F(OperatorStationTest, RepeatsReleaseUnseenByApplicationsUntilRobotConfirms
   station.release_lease();
   station.handle_tick(now += 20s);
   EXPECT_EQ(get_access(kFirst), AccessChange{});
+  EXPECT_FALSE(station.find_robot(kFirst)->has_access());
   const std::size_t event_count = host.events.size();
   for (const std::uint64_t digest : {std::uint64_t{}, get_lease_id_digest(get_lease_id(kFirst))}) {
     endpoint.messages.clear();

@@ -72,6 +72,13 @@ def can_have_missed_numbers(history: History, previous: Delivery, delivery: Deli
             or can_have_missed_expiry(history, delivery))
 
 
+def can_await_old_gateway(history: History, command: Delivery, new_epoch: int) -> bool:
+    """Return whether the robot has connected in `new_epoch` while that of `command` was open."""
+    kinds = [(event.epoch, event.kind) for event in history.events if event.node == command.node
+             and (event.epoch, event.kind) in ((new_epoch, "connected"), (command.epoch, "reset"))]
+    return command.epoch < new_epoch and kinds[:1] == [(new_epoch, "connected")]
+
+
 def check_renumbering_is_minimal(history: History) -> Iterator[str]:
     """An application sees the connection's number, or the first unused one if that is taken.
 
@@ -85,7 +92,8 @@ def check_renumbering_is_minimal(history: History) -> Iterator[str]:
     for (stream, sequence), delivery in list_renumbered_deliveries(history):
         if delivery.epoch != stream.epoch and not is_operator(delivery.sender):
             yield f"{delivery} names another connection than its packet, which is of {stream}"
-        elif delivery.epoch == stream.epoch and delivery.sequence < sequence:
+        elif ((delivery.epoch, delivery.sequence) < (stream.epoch, sequence)
+              and not can_await_old_gateway(history, delivery, stream.epoch)):
             yield f"{delivery} precedes its packet, which has {sequence} in {stream}"
         elif (delivery.sequence > 0 and (*delivery[:3], delivery.sequence - 1) not in used_positions
               and (previous := predecessors.get(delivery.payload_id))

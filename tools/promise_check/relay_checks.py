@@ -73,10 +73,14 @@ def group_losses(history: History) -> dict[tuple[str, str], list[Loss]]:
 
 
 def is_unobserved(history: History, loss: Loss) -> bool:
-    """Return whether the receiver has started to observe between the two deliveries."""
-    return any(history.get_offer_time(loss.previous) <= request.call_end_time
-               and request.start_time <= loss.successor.time for request
-               in history.requests[loss.successor.node, "observe", loss.successor.robot])
+    """Return whether an observation has started between the two deliveries, and none spans them."""
+    start_time, end_time = history.get_offer_time(loss.previous), loss.successor.time
+    requests = history.requests[loss.successor.node, "observe", loss.successor.robot]
+    return (any(start_time <= request.call_end_time and request.start_time <= end_time
+                for request in requests)
+            and not any(request.call_end_time < start_time
+                        and end_time < min(request.cancel_time, request.end_time)
+                        for request in requests))
 
 
 def is_interrupted(history: History, loss: Loss) -> bool:

@@ -207,6 +207,9 @@ class OperatorService final : public EmbeddedOperator, public PeerSender {
     const auto main_index = static_cast<std::size_t>(get_link_id(driven_peer));
     snapshot.peers[main_index].channels = snapshot.channel_totals;
     for (const auto& [peer, robot] : station_.get_robots()) {
+      if (!robot.has_access()) {
+        continue;
+      }
       const takeover::Link* const link = robot.get_link();
       const RobotSnapshot& entry = snapshot.robots.emplace_back(RobotSnapshot{
           robot.get_name(), robot.get_access(), link != nullptr ? link->get_name() : "",

@@ -80,6 +80,8 @@ class RobotClient {
   [[nodiscard]] const std::string& get_holder_name() const { return view_.get_holder_name(); }
   /// Returns true until all takeovers have finished, and their commands have their outcomes.
   [[nodiscard]] bool has_takeover() const;
+  /// Returns false if it only repeats a release, of which the applications learn nothing.
+  [[nodiscard]] bool has_access() const { return is_observing_ || has_takeover(); }
   /// Returns true while an exit would leave a lost command without a gap at the robot.
   [[nodiscard]] bool delays_exit() const;
   /// Returns the link through which the robot last sent, or null.
@@ -99,7 +101,6 @@ class RobotClient {
   [[nodiscard]] Takeover* find_takeover() const;
   /// Returns the takeover that the requests describe, or null. A later one waits for its closure.
   [[nodiscard]] Takeover* find_requesting_takeover() const;
-  [[nodiscard]] bool has_access() const { return is_observing_ || has_takeover(); }
   /// Leaves the applications as a removal of this object would, while a closure may continue.
   void end_access();
   void abandon_closures();
