@@ -33,7 +33,7 @@ Each accepted command is delivered or in a gap, at the robot and at each observe
 ## Bounds
 
 - An operator that crashes, or exits while it is cut off, cannot state its last commands. To the robot, that history equals one without them, so a gap would be a guess.
-  The lease's expiry is the notice. An exit waits up to 3 s for the confirmation, and a daemon that keeps running tries for a minute.
+  The lease's expiry is the notice. An exit waits up to 3 s for the confirmation, and a daemon that keeps running tries for a minute. Its status omits the robot meanwhile; a first version listed it as `ok`.
 - A gateway forwards nothing of an operator whose grant no longer permits driving.
 - A restarted robot does not know what its predecessor delivered, so one gap of count 1 stands for the commands around the restart.
 - An observer's gap counts a lost command from when the robot learns of it, which can be after a subscription that the command preceded.
