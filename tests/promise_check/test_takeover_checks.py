@@ -134,6 +134,19 @@ def test_only_a_takeover_replaces_a_connection_of_an_operator(history, has_call,
     assert (count_violations(relay_checks.check_operator_event_order, mutated) == 0) == is_valid
 
 
+@pytest.mark.parametrize("call_time, reset_time, is_valid", [
+    (99.9, 100.1, True), (1, 100.1, False), (99.9, 150, False)])
+def test_takeover_replaces_a_connection_promptly(history, call_time, reset_time, is_valid):
+    start = records.ConnectionEvent("station-0", LEASED_ROBOT, 1, 0, "", "connected", 0, False)
+    events = [start, start._replace(epoch=2, time=100),
+              start._replace(kind="reset", time=reset_time, is_planned_move=True)]
+    call = records.AccessCall(start.node, "acquire", start.robot, True, call_time, call_time)
+    deliveries = [history.deliveries[0]._replace(node=start.node, time=time) for time in range(200)]
+    mutated = replace(history, events=events, gaps=[], outcomes=[], client_kills=[],
+                      access_calls=[call], deliveries=deliveries)
+    assert (count_violations(relay_checks.check_operator_event_order, mutated) == 0) == is_valid
+
+
 @pytest.mark.parametrize("node, action", [
     ("observer-0", "observe"), ("station-0", "acquire"), ("station-1", "acquire")])
 def test_rolling_restart_must_not_reset_a_long_lived_operator(history, node, action):

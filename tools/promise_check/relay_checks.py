@@ -122,9 +122,14 @@ def can_lack_final_gap(history: History, loss: Loss) -> bool:
                    and successor.time <= event.time <= end_time for event in history.events))
 
 
-def get_notice_deadline(active_times: list[float], successor: Delivery) -> float:
-    index = bisect.bisect(active_times, successor.time) + NOTICE_ACTIVITY_INTERVAL_COUNT
-    return max(successor.time + LEASE_DURATION_S,
+def list_active_times(history: History, node: str) -> list[float]:
+    return sorted({delivery.time // ACTIVITY_INTERVAL_S * ACTIVITY_INTERVAL_S
+                   for delivery in history.deliveries if delivery.node == node})
+
+
+def get_notice_deadline(active_times: list[float], cause_time: float) -> float:
+    index = bisect.bisect(active_times, cause_time) + NOTICE_ACTIVITY_INTERVAL_COUNT
+    return max(cause_time + LEASE_DURATION_S,
                active_times[index] if index < len(active_times) else math.inf)
 
 
@@ -139,8 +144,7 @@ def check_relayed_losses_have_gaps(history: History) -> Iterator[str]:
         notice_times[gap[:2]][gap.epoch, gap.sequence] = gap.time if isinstance(gap, Gap) else 0
     for receiver, losses in group_losses(history).items():
         unused_gaps = sorted(notice_times[receiver])
-        active_times = sorted({delivery.time // ACTIVITY_INTERVAL_S * ACTIVITY_INTERVAL_S
-                               for delivery in history.deliveries if delivery.node == receiver[0]})
+        active_times = list_active_times(history, receiver[0])
         for loss in sorted(losses, key=lambda loss: is_at_lease_edge(history, loss)):
             if is_interrupted(history, loss):
                 continue
@@ -153,7 +157,7 @@ def check_relayed_losses_have_gaps(history: History) -> Iterator[str]:
                     yield f"{loss.offer} was lost at the edge of a lease, without a gap or a reset"
             elif index < len(unused_gaps) and unused_gaps[index] < get_position(loss.successor):
                 time = notice_times[receiver][unused_gaps.pop(index)]
-                if time > get_notice_deadline(active_times, loss.successor):
+                if time > get_notice_deadline(active_times, loss.successor.time):
                     yield f"{loss.offer} was lost before {loss.successor}, and reported at {time}"
             elif not can_have_missed_expiry(history, loss.successor):
                 yield f"{loss.offer} was lost before {loss.successor}, without a gap or a reset"
@@ -273,12 +277,19 @@ class OperatorConnections:
         self.current: dict[tuple[str, str], ConnectionEvent] = {}
         self.replaced: dict[tuple[str, str, int], ConnectionEvent] = {}
         self._unused_calls = [call for call in history.access_calls if call.action == "acquire"]
+        self._active_times = {node: list_active_times(history, node)
+                              for node in {call.node for call in self._unused_calls}}
+        self._reset_deadlines: dict[tuple[str, str, int], float] = {}
+
+    def _get_deadline(self, node: str, cause_time: float) -> float:
+        return get_notice_deadline(self._active_times[node], cause_time)
 
     def _take_acquire_call(self, start: ConnectionEvent, record: ConnectionEvent) -> bool:
         """Use up a call that can have replaced the connection `start` with `record`."""
         is_backlog = record.time - start.time < MAX_BACKLOG_READ_TIME_S
         call = next((call for call in self._unused_calls
                      if (call.node, call.robot) == record[:2] and call.start_time <= record.time
+                     and record.time <= self._get_deadline(call.node, call.end_time)
                      and (is_backlog or call.end_time >= start.time)), None)
         if call:
             self._unused_calls.remove(call)
@@ -290,6 +301,7 @@ class OperatorConnections:
         if start and not may_lack_reset:
             if record.epoch > start.epoch and self._take_acquire_call(start, record):
                 self.replaced[start[:3]] = start
+                self._reset_deadlines[start[:3]] = self._get_deadline(record.node, record.time)
             else:
                 yield f"{record} precedes the reset of {start}"
 
@@ -302,6 +314,8 @@ class OperatorConnections:
                 yield f"{record} must be a planned move exactly if a takeover has replaced it"
             if is_replaced:
                 del self.replaced[record[:3]]
+                if record.time > self._reset_deadlines[record[:3]]:
+                    yield f"{record} is long after the start of the next connection"
             else:
                 del self.current[record[:2]]
 
