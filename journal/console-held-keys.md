@@ -43,10 +43,11 @@ A `keyup` is only lost if input goes elsewhere, and a person causes that with th
 | Otherwise | 10 s from the key's own latest event, with a warning after 7 s. That is the bound's case |
 
 Another key's events count as a key's own only while the repeats have passed from key to key without a release or a pause of 1.2 s. Two keys can therefore stay held indefinitely.
-A grab that begins and ends within that pause is missed while the second key repeats, because two keys that are pressed together have the same events.
+A repeat that is 100 ms late ends that, because a model that tested the first version hid a release in a grab of 0.2 s.
+A grab that begins and ends before a key's first repeat is still missed while the second key repeats, because two keys that are pressed together have the same events.
 
 When one key ends so, all held keys become *unknown*. The page brakes and names them, until each is pressed or released, or the driver asks for throttle anew. Repeats revive none, so the robot never starts by itself.
-Each axis follows only its latest key, so the opposite key ends a lost one for good.
+The throttle follows only its latest key, so the opposite key ends a lost one for good. The same rule for steering ended a turn at a touch of the other key, and was removed.
 Space makes the throttle keys unknown. Otherwise a stuck key would start the robot at the brake's release.
 
 The 10 s are a judgement, not a measurement: a driver who has steered must press the throttle again within them. Changing between W and the up arrow does that without a dip.

@@ -48,3 +48,6 @@ serving plain sockets.
   On a channel without the key, a wrapped program that has just started can likewise get one plain datagram.
 - A program under `exec` that receives by its own system calls now gets headers on a channel without the key. It needs `false`, or no `exec`.
 - A wrapped program that passes its socket to one that cannot be wrapped keeps it announced. `exec` warns of such a child, and the daemon of the missing receipts.
+
+A model that tested the announcements found that `close` must report success for their descriptors, because a program may close each one that `/proc` lists.
+It also found that five holders of one inherited socket, and bash's redirection to such a descriptor, fail. Both are known issues.

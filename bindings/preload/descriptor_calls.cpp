@@ -62,12 +62,6 @@ int close_around_announcements(unsigned first, unsigned last, auto close_subrang
   return close_subrange(first, last);
 }
 
-/// Returns the result of close for a descriptor that the program has not opened.
-int refuse_close() {
-  errno = EBADF;
-  return -1;
-}
-
 bool is_duplication(long command) { return command == F_DUPFD || command == F_DUPFD_CLOEXEC; }
 
 /// Returns the error of a kernel without io_uring, on which most programs use epoll instead.
@@ -137,7 +131,8 @@ MPDGRAM_INTERPOSE(int, bind, (int descriptor, const sockaddr* name, socklen_t na
 }
 
 MPDGRAM_INTERPOSE(int, close, (int descriptor)) {
-  return is_announcement_descriptor(descriptor) ? refuse_close() : next_close(descriptor);
+  // A program may close each descriptor that /proc lists, and take an error for fatal.
+  return is_announcement_descriptor(descriptor) ? 0 : next_close(descriptor);
 }
 
 MPDGRAM_INTERPOSE(int, close_range, (unsigned first, unsigned last, int flags)) {
@@ -208,7 +203,7 @@ MPDGRAM_INTERPOSE(long, syscall, (long number, ...)) {
   };
   const auto descriptor = static_cast<int>(words[0]);
   if (number == SYS_close && is_announcement_descriptor(descriptor)) {
-    return refuse_close();
+    return 0;
   }
   if (number == kCloseRangeNumber) {
     return close_around_announcements(words[0], words[1], [&](unsigned low, unsigned high) {

@@ -39,3 +39,11 @@ def test_held_key_gives_throttle_without_repeats(statements: str, duration_ms: i
     throttle_ms = measure_throttle_ms(statements, duration_ms)
     assert throttle_ms > 0
     check_promise(throttle_ms == duration_ms, f"the page braked after {throttle_ms} ms")
+
+
+@known_issue("A key's release can go unnoticed for 10 s", is_deterministic=True)
+def test_release_before_the_first_repeat_ends_the_throttle_of_a_long_turn() -> None:
+    throttle_ms = measure_throttle_ms(
+        "model.pressKey('KeyW'); model.isGrabbed = true; model.releaseKey('KeyW');"
+        "model.isGrabbed = false; model.pressKey('KeyA')", 20_000)
+    check_promise(throttle_ms <= 10_000, f"the throttle lasted {throttle_ms} ms")

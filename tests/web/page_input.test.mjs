@@ -215,3 +215,32 @@ test("two keys that stay held give throttle for as long as one repeats", () => {
   model.isGrabbed = true;
   assert.ok(model.measureThrottleMs(20_000) <= 1200);
 });
+
+test("a short grab among the repeats restores the limit of a key", () => {
+  for (const isSteeringHeld of [true, false]) {
+    const model = new KeyboardModel(USUAL_REPEATS);
+    model.pressKey("KeyW");
+    model.measureThrottleMs(2000);
+    if (isSteeringHeld) {
+      model.pressKey("KeyA");
+      model.measureThrottleMs(2000);
+    }
+    model.isGrabbed = true;
+    model.releaseKey("KeyW");
+    model.measureThrottleMs(200);
+    model.isGrabbed = false;
+    if (!isSteeringHeld) {
+      model.pressKey("KeyA");
+    }
+    assert.ok(model.measureThrottleMs(30_000) <= 10_000);
+  }
+});
+
+test("a held steering key outlasts a tap on the opposite one", () => {
+  const model = new KeyboardModel(USUAL_REPEATS);
+  model.pressKey("KeyA");
+  model.pressKey("KeyD");
+  model.releaseKey("KeyD");
+  model.measureThrottleMs(500);
+  assert.equal(model.keyboard.readAxis("left"), 1);
+});

@@ -23,6 +23,8 @@ const KEY_ACTIONS = new Map([
 const RAMP_DURATION_MS = 400;
 /** How much later than its predecessor's interval a repeat may be. */
 const REPEAT_TOLERANCE_MS = 500;
+/** A longer delay of a repeat may be a grab, in which another key was released. */
+const REPEAT_JITTER_MS = 100;
 /** Between a key's own events, once the page may have missed input. It covers a repeat's delay. */
 const KEY_EVENT_TIMEOUT_MS = 1200;
 /** Since the latest evidence for a key in any case. */
@@ -59,6 +61,8 @@ export class Keyboard {
   /** When all keys become unknown, unless the repeats continue or another key event arrives. */
   #repeatDeadline = Infinity;
   #repeatTime = -Infinity;
+  /** Infinity unless the latest two events were repeats of one key. */
+  #repeatIntervalMs = Infinity;
   /** The latest time at which the person's input may have gone elsewhere. */
   #diversionTime = -Infinity;
   #isPointerOnPage = true;
@@ -171,9 +175,10 @@ export class Keyboard {
   #holdKey(code, action, isRepeat) {
     const eventTime = performance.now();
     let pressTime = eventTime;
-    // Each control follows only its latest key, so the opposite key ends one whose release is lost.
+    // The throttle follows only its latest key, so the opposite key ends one whose release is lost.
     for (const [otherCode, key] of this.#heldKeys) {
-      if (getControl(otherCode) === getControl(code)) {
+      const isThrottle = getControl(code) === "throttle" && getControl(otherCode) === "throttle";
+      if (isThrottle || otherCode === code) {
         this.#heldKeys.delete(otherCode);
         pressTime = KEY_ACTIONS.get(otherCode) === action ? key.pressTime : eventTime;
       }
@@ -209,10 +214,12 @@ export class Keyboard {
    */
   #recordEvent(event) {
     const previous = this.#latestEvent;
-    const timeoutMs =
-      event.repeat && previous?.repeat && previous.code === event.code
-        ? event.timeStamp - previous.timeStamp + REPEAT_TOLERANCE_MS
-        : Infinity;
+    const elapsedMs = event.timeStamp - (previous?.timeStamp ?? 0);
+    if (elapsedMs > this.#repeatIntervalMs + REPEAT_JITTER_MS) {
+      this.#monitoredKeys.clear();
+    }
+    this.#repeatIntervalMs =
+      event.repeat && previous?.repeat && previous.code === event.code ? elapsedMs : Infinity;
     this.#latestEvent = event;
     // While the repeats pass from key to key without a pause, no release can have gone elsewhere.
     for (const code of this.#monitoredKeys) {
@@ -222,7 +229,7 @@ export class Keyboard {
         key.eventTime = performance.now();
       }
     }
-    this.#repeatDeadline = performance.now() + timeoutMs;
+    this.#repeatDeadline = performance.now() + this.#repeatIntervalMs + REPEAT_TOLERANCE_MS;
     this.#repeatTime = event.repeat ? performance.now() : this.#repeatTime;
   }
 
