@@ -12,15 +12,18 @@ Eight robots stayed at a gateway that lost 2%, because the only other one had ne
 
 A gateway without a measurement took a robot on trial only from a stated loss of 4%.
 
-## Fix
+## Attempt
 
-It does so from a stated 1.2%, which a loss of 2% reaches. The others follow once that robot's datagrams show a clearly lower loss.
+The bug is open. A trial from a stated 1.2% emptied the lossy gateway within 12 s if there was one other. The old gateway cannot tell a trial from any other departure, so it reported a loss below 4%
+as its own failure only once two robots, and a tenth of the rest, had left.
 
-The loss may be the carriers', and the old gateway cannot tell a trial from any other departure. So it reports a loss below 4% as its own failure only once two robots, and a tenth of the rest, have left.
-A common loss still costs one trial per gateway that has never had a robot, after which the old gateway accepts only trials for up to a minute.
+A model that tested fleets of real daemons then gave every robot's own modems 2% of loss, beside three empty gateways (fleet-2). Each took a robot, driven ones too, up to 100 ms farther and for over 40 s.
+The healthy gateway counted these trials as its evacuation, and reported a failure for about a minute. That is worse than 2% of loss, so the change was reverted.
 
-A gateway that has lost its robots keeps its last estimate. An expiry was not built, because a lasting common loss would then repeat those trials for ever.
+A fix needs the accepting gateway to state that it took the robot on trial, so that the old one permits one trial per episode and does not count it.
+
+A gateway that has lost its robots also keeps its last estimate. An expiry was not built, because a lasting common loss would then repeat the trials for ever.
 
 ## Test
 
-`EmptyGatewayTest`.
+`EmptyGatewayTest`, with three empty gateways: an expected failure for this bug, and `CommonLossMovesNoRobotAndIsNoFailure`, which failed with the attempt.

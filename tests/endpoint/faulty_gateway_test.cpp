@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "endpoint/test_fleet.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::endpoint {
 namespace {
@@ -258,14 +259,21 @@ TEST(SmallGatewayTest, RobotsLeaveLossyGatewayAlthoughOneOtherLosesNothing) {
   EXPECT_LE(count_remaining_robots(true), 1);
 }
 
-/// Eight robots are at gateway 0, because gateway 1 is farther.
+/// Eight robots are at gateway 0, because the other three are farther.
 class EmptyGatewayTest : public testing::Test {
  public:
+  static constexpr std::size_t kGatewayCount = 4;
+
   void SetUp() override {
-    fleet.gateways[1].extra_delay = 12ms;
+    for (std::size_t index = 1; index < kGatewayCount; ++index) {
+      fleet.gateways[index].extra_delay = 12ms;
+    }
     fleet.start_traffic(10ms);
     fleet.start_all(5s);
-    ASSERT_THAT(fleet.gateways[1].find_events<Connected>(), testing::IsEmpty());
+    ASSERT_EQ(count_remaining_robots(), 8);
+  }
+  [[nodiscard]] std::ptrdiff_t count_remaining_robots() {
+    return std::ranges::count(fleet.robots, 0U, &TestRobot::get_gateway_index);
   }
   /// Makes the gateways below `gateway_count` lose 2% of their incoming packets.
   void start_loss(std::size_t gateway_count) {
@@ -275,23 +283,24 @@ class EmptyGatewayTest : public testing::Test {
     };
   }
 
-  TestFleet fleet{{.robot_count = 8, .gateway_count = 2}};
+  TestFleet fleet{{.robot_count = 8, .gateway_count = kGatewayCount}};
 };
 
 TEST_F(EmptyGatewayTest, TakesRobotsOfGatewayWithTwoPercentLoss) {
   start_loss(1);
   fleet.run_for(12s);
-  EXPECT_EQ(std::ranges::count(fleet.robots, 0U, &TestRobot::get_gateway_index), 0);
-  EXPECT_EQ(fleet.gateways[0].get_core().get_service_states().failing, wire::kUplinkService);
+  expect_known_issue("Robots stay at a lossy gateway beside empty ones",
+                     count_remaining_robots() == 0,
+                     std::to_string(count_remaining_robots()) + " robots remain");
 }
 
-TEST_F(EmptyGatewayTest, CommonLossCostsOneTrialAndIsNoFailure) {
-  start_loss(2);
+TEST_F(EmptyGatewayTest, CommonLossMovesNoRobotAndIsNoFailure) {
+  start_loss(kGatewayCount);
   for (int second = 0; second < 30; ++second) {
     fleet.run_for(1s);
     ASSERT_EQ(fleet.gateways[0].get_core().get_service_states().failing, 0U);
+    ASSERT_EQ(count_remaining_robots(), 8);
   }
-  EXPECT_LE(fleet.gateways[1].find_events<Connected>().size(), 1U);
 }
 
 TEST_F(FaultyGatewayTest, RobotsWithLossyLinksStayIfTwoOthersOfTheirGatewayLoseNothing) {

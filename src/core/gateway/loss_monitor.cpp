@@ -13,11 +13,6 @@ constexpr double kMinLossDifference = 0.0075;
 constexpr double kMinLossZScore = 3;
 /// From this loss on, the gateway reports a failure without any comparison.
 constexpr double kSevereLoss = 0.04;
-/// A stated loss is the lowest of several estimates, and this is about that of a loss of 2%.
-constexpr double kMinTrialLoss = 0.012;
-/// Fewer departures than this number, or than this share of the remaining robots, may be trials.
-constexpr double kMinDepartureCount = 2;
-constexpr double kMinDepartureRatio = 0.1;
 /// The estimate covers this many datagrams, within the two limits on its time constant.
 constexpr double kCoveredDatagramCount = 2000;
 constexpr double kMinMemorySeconds = 0.75;
@@ -149,10 +144,7 @@ void LossMonitor::update_estimates(TimePoint now) {
   }
   const auto stated = wire::LossEstimate::make(lowest.ratio, lowest.error);
   stated_ = is_clearly_greater(stated, {}) ? stated : wire::LossEstimate{};
-  const bool is_evacuated =
-      is_confirmed(now) &&
-      departure_count_ >= std::max(kMinDepartureCount, kMinDepartureRatio * sums_[robots]);
-  is_failing_ = is_evacuated || stated_.load().get_ratio() >= kSevereLoss;
+  is_failing_ = is_confirmed(now) || stated_.load().get_ratio() >= kSevereLoss;
 }
 
 bool LossMonitor::is_lasting() const {
@@ -191,13 +183,12 @@ bool LossMonitor::is_worse_than(wire::LossEstimate other) const {
 }
 
 bool LossMonitor::needs_trial(wire::LossEstimate other) const {
-  return !is_measured_ && other.get_ratio() >= kMinTrialLoss;
+  return !is_measured_ && other.get_ratio() >= kSevereLoss;
 }
 
 void LossMonitor::handle_departure(TimePoint now) {
   if (stated_.load() != wire::LossEstimate{}) {
     has_trial_begun_ = false;
-    departure_count_ = is_confirmed(now) ? departure_count_ + 1 : 1;
     confirmation_end_ = now + kConfirmationTimeout;
   }
 }

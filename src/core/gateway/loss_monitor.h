@@ -92,7 +92,6 @@ class LossMonitor {
   std::atomic<bool> is_measured_ = false;
   std::atomic<bool> is_failing_ = false;  ///< As of the latest update.
   std::atomic<bool> has_trial_begun_ = false;
-  std::atomic<unsigned> departure_count_ = 0;  ///< Since the loss was confirmed.
   std::atomic<TimePoint> confirmation_end_ = TimePoint::min();
   /// The worker that changes this to kNever has the remaining members to itself.
   std::atomic<TimePoint> update_time_ = TimePoint::min();
