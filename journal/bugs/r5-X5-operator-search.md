@@ -19,7 +19,7 @@ A model that checked recorded histories (X5), and one that tested the core with 
 
 ## Fix
 
-The operator searches after 500 ms of silence while any gateway is unreachable, 250 ms after the robot's gateway has become unreachable, and once its commands have outlasted their lifetime
+The operator searches after 500 ms of silence while any gateway is unreachable, 250 ms after the robot's gateway has become unreachable, and once its own round trip has exceeded its commands' lifetime
 for a second beside a link with less than half of the round trip. The robot does not return by distance, because the operator's leg counts in [its comparison](../slow-gateways.md).
 
 The first rule also applies during a robot's own coverage gap, and at first moved it afterwards. The robot now ignores a search for 500 ms after such a gap.
@@ -28,7 +28,7 @@ Leaving the requests to the robot's reachable gateway unmarked failed instead: w
 Without those two delays, 50% of loss on the operator's own link moved the robot of `PlannedMoveTest.FaultsOfOperatorsOwnLinkMoveNoRobot`.
 In 80 simulated runs with 30 to 80% of such loss there were 3 moves before the fix, 8 without the delays, and 5 with them.
 
-A route that only loses packets is still no reason to search.
+A route that only loses packets, or is [too slow only with the robot's leg](r5-fleet-1-robot-delay-moved-takeover.md), is still no reason to search.
 
 ## Test
 

@@ -97,6 +97,46 @@ TEST(OperatorRouteTest, RobotLeavesGatewayWithSlowRouteToItsOperatorForGood) {
   EXPECT_EQ(move_count, 2);
 }
 
+TEST(OperatorRouteTest, RobotLeavesGatewayAtWhichOnlyBothLegsExceedLifetime) {
+  double min_ratio = 1;
+  for (const int index : {0, 1}) {
+    const Report report = simulate_parts(
+        {fmt::format("event = [{}]", make_link_event(4, index, "delay_ms = 68")), R"(duration_s = 14
+      warmup_s = 10
+      gateways = 2
+      path = [{name = "lte", delay_ms = 40}]
+      operator = [{name = "driver", delay_ms = 5}]
+      traffic = [{direction = "down", peer = "operator", rate_pps = 30},
+                 {peer = "operator", rate_pps = 30}])"});
+    min_ratio = std::min(min_ratio, report.get_number("/takeovers/commands/on_time_ratio"));
+  }
+  expect_known_issue("A takeover stays on a lossy or moderately slow route", min_ratio > 0.99,
+                     fmt::format("{:.3f} on time", min_ratio));
+}
+
+/// Simulates a takeover on legs of 40 and 80 ms RTT. Those of gateway 1 have 64 and 26 ms.
+Report simulate_robot_delay_spike(int delay_ms) {
+  return simulate_parts(
+      {fmt::format("event = [{}, {{at_s = 6, until_s = 9, path = 'lte', delay_ms = {}}}]",
+                   make_link_event(0, 1, "delay_ms = 1"), delay_ms),
+       R"(duration_s = 14
+      warmup_s = 10
+      gateways = 2
+      zone = [{name = "far", gateways = [1, 2], delay_ms = 12}]
+      path = [{name = "lte", delay_ms = 20}]
+      operator = [{name = "driver", delay_ms = 40}]
+      traffic = [{direction = "down", peer = "operator", rate_pps = 30},
+                 {peer = "operator", rate_pps = 30}])"});
+}
+
+TEST(OperatorRouteTest, DelaySpikeOfRobotsOwnLinkCausesNoMove) {
+  for (const int delay_ms : {50, 120}) {
+    const Report report = simulate_robot_delay_spike(delay_ms);
+    EXPECT_EQ(report.get_number("/takeovers/planned_moves"), 0) << delay_ms;
+    EXPECT_EQ(report.get_number("/takeovers/commands/on_time_ratio"), 1) << delay_ms;
+  }
+}
+
 TEST(OperatorRouteTest, FaultsOfOwnLinksMoveNobodyWhileAnotherGatewayIsUnreachable) {
   const auto count_moves = [](std::string_view events) {
     return simulate_takeover(3, fmt::format("duration_s = 18\nevent = [{}, {}]",
@@ -118,7 +158,8 @@ TEST(OperatorRouteTest, RobotLeavesGatewayWhoseOperatorRouteLosesHalfOfItsPacket
                                          make_link_event(3, index, "loss_percent = 50")));
     min_ratio = std::min(min_ratio, report.get_number("/takeovers/last_second/on_time_ratio"));
   }
-  expect_known_issue("A takeover stays on a lossy route", min_ratio >= kPromisedRatio,
+  expect_known_issue("A takeover stays on a lossy or moderately slow route",
+                     min_ratio >= kPromisedRatio,
                      fmt::format("{:.3f} is on time 10 s after the onset", min_ratio));
 }
 

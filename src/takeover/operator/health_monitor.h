@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include <boost/circular_buffer.hpp>
@@ -30,8 +31,11 @@ class HealthMonitor {
   [[nodiscard]] TakeoverHealth get_health() const;
   /// Returns the age bound of a small command after both legs.
   [[nodiscard]] Duration get_command_age() const { return commands_.get_base_age(); }
-  /// Returns true if that age exceeds the lifetime of the latest commands.
-  [[nodiscard]] bool are_commands_late() const { return get_command_age() > commands_.lifetime; }
+  /// Returns true if both that age and `operator_rtt` exceed the lifetime of the latest commands.
+  /// They are then late at this gateway whatever the robot's own delay is.
+  [[nodiscard]] bool is_operator_leg_too_slow(Duration operator_rtt) const {
+    return std::min(get_command_age(), operator_rtt) > commands_.lifetime;
+  }
 
  private:
   struct Interval {

@@ -626,7 +626,9 @@ void RobotClient::update_health(TimePoint now) {
   control_options_ = make_control_options(
       now - kDistanceTimeout > last_arrival_time_ ? kMaxLifetime : 2 * health.base_age);
   health = find_takeover() != nullptr ? health : TakeoverHealth{};
-  const bool is_route_slow = is_holder() && monitor_.are_commands_late() && has_faster_link();
+  const bool is_route_slow = is_holder() && robot_link_ != nullptr &&
+                             monitor_.is_operator_leg_too_slow(robot_link_->get_status().rtt) &&
+                             has_faster_link();
   slow_route_time_ = is_route_slow ? std::min(slow_route_time_, now) : kNever;
   health.has_duplicate = selector_.has_duplicate(now);
   reporter_.update_health(now, health, is_holder());
