@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "endpoint/test_fleet.h"
+#include "known_issues/expected_failure.h"
 
 namespace mpdgram::endpoint {
 namespace {
@@ -72,6 +73,30 @@ TEST_P(SlowPathTest, IdleRobotReportsSilenceWithinKeepaliveIntervalAndTimeout) {
     fleet.run_for(500ms);
     ASSERT_TRUE(robot.find_events<Reachability>().back().value.is_reachable);
   }
+}
+
+TEST(ReachabilityTest, RetriesOnDeadFastPathCauseNoSecondSilence) {
+  for (const Duration slow_delay : {100ms, 110ms}) {
+    for (Duration offset{}; offset < 1s; offset += 100ms) {
+      TestFleet fleet{{.path_delays = {20ms, slow_delay}}};
+      fleet.start_all(6s + offset);
+      fleet.filter = [](const TestPacket& packet) { return packet.get_path_index() == 1; };
+      fleet.run_for(3s);
+      // The first lost keepalive causes one pair: its timeout and the slow RTT exceed 250 ms.
+      EXPECT_LE(fleet.robots[0].find_events<Reachability>().size(), 2U);
+      EXPECT_EQ(fleet.robots[0].find_events<Connected>().size(), 1U);
+    }
+  }
+}
+
+TEST(ReachabilityTest, DeathOfFastPathBesideSlowPathCausesNoSilence) {
+  TestFleet fleet{{.path_delays = {20ms, 110ms}}};
+  fleet.start_all(6s);
+  fleet.filter = [](const TestPacket& packet) { return packet.get_path_index() == 1; };
+  fleet.run_for(3s);
+  expect_known_issue("An idle robot's gateway can briefly seem unreachable",
+                     fleet.robots[0].find_events<Reachability>().empty(),
+                     "it was reported as unreachable");
 }
 
 TEST(ReachabilityTest, CommandsDoNotDelayProbesAfterOnePathHasDied) {

@@ -37,6 +37,17 @@ Duration compute_min_interval(std::optional<std::uint32_t> limit) {
                : Duration::zero();
 }
 
+/// Returns true if some of `paths` are responsive, and the RTT of each exceeds kMaxReferenceRtt.
+bool has_only_slow_responsive_paths(TimePoint now, const auto& paths) {
+  Duration min_rtt = Duration::max();
+  for (const auto& path : paths) {
+    if (path->get_liveness().is_responsive(now)) {
+      min_rtt = std::min(min_rtt, path->get_liveness().get_smoothed_rtt());
+    }
+  }
+  return min_rtt > kMaxReferenceRtt && min_rtt != Duration::max();
+}
+
 }  // namespace
 
 void Prober::handle_ack_eliciting_sent(TimePoint now, const path::Path& path, Duration delay) {
@@ -58,6 +69,11 @@ void Prober::handle_ack_eliciting_sent(TimePoint now, const path::Path& path, Du
   if (send_time + delay < unanswered_since_) {
     unanswered_since_ = send_time + delay;
     alarm_time_ = liveness.add_grace_period(liveness.predict_timeout(send_time, delay));
+    // After this packet's timeout, the answer on a slow path would be too late.
+    if (&reference == &path && !liveness.is_responsive(now) &&
+        has_only_slow_responsive_paths(now, paths_)) {
+      alarm_time_ = now;
+    }
   }
 }
 
