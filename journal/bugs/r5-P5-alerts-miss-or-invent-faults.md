@@ -23,6 +23,8 @@ A model that tested the operator's tools with a real Prometheus.
 
 1. While an operator's commands take a gateway, its gaps and refusals count as lost and refused commands, and what it misses as uplink misses. Its other connections count for nothing, or one lost request would be 100% of an idle gateway's commands.
 2. and 3. The Health Report has a new field with those names, which 0.5.0 skips. The rules infer only the vanished interfaces of a pattern that the robot still has.
+   A tab precedes the name of a `link_down` path. It counts in `robot_path_usable`, but makes the robot `degraded` only if this connection has used it, as in 0.5.0. Without that mark, a model that tested the fleet saw every robot away from its Wi-Fi as `degraded`.
+   Omitting such paths was not built: a modem without an address looks the same, and `CarrierOutage` would miss it. The rules exclude Wi-Fi by name.
 4. `robot-departures` keeps the robots of the past hour, for `robot_revoked`.
 5. A gateway and a console join the errors of their files.
 
@@ -34,3 +36,4 @@ A model that tested the operator's tools with a real Prometheus.
 ## Cost
 
 The names of a report have 96 bytes in all. A robot of 0.5.0 sends none, so its failed path is unknown after it reconnects.
+A robot whose modem was `link_down` before its connection began is `ok` at the gateway. Only the metric, the alerts and its own status show that path.

@@ -132,13 +132,16 @@ def test_robot_that_a_restart_revokes_is_exported(fleet: Fleet, stop_signal: int
 def test_gateway_shows_path_that_failed_before_the_connection(fleet: Fleet) -> None:
     key, address = fleet.authorize_robot("r1"), fleet.allocate_address(socket.SOCK_STREAM)
     gateway = fleet.start_gateway(f"--metrics={address}")
-    fleet.start_robot(key, [gateway], "--path=name=wired", "--path=name=modem,device=absent0",
-                      "--path=name=lte,device=absent-wwan*")
+    fleet.start_robot(key, [gateway], "--path=name=wired", "--path=name=wifi,device=absent0",
+                      "--path=name=lte,device=absent-wwan*",
+                      "--path=name=modem,bind=[::1]:0")  # No route to the IPv4 gateway.
 
-    for name in ("modem", "lte"):
+    for name in ("wifi", "lte", "modem"):
         sample = f'robot_path_usable{{robot="r1",path="{name}"}} 0'
         wait_until(lambda: sample in fetch_text(address, "/metrics"), sample)
-        wait_until(lambda: has_cause(gateway, f"path {name} removed"), "the status has the path")
+    wait_until(lambda: has_cause(gateway, "path modem removed"), "the status has the path")
+    # A link that was down from the start is no cause of `degraded`.
+    assert gateway.get_status()["peers"][0]["removed_paths"] == ["modem"]
 
 
 def test_commands_lost_on_operators_leg_are_no_uplink_misses(fleet: Fleet) -> None:

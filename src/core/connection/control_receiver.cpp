@@ -75,8 +75,8 @@ struct MessageHandler {
   void operator()(const wire::HealthReport& message) const {
     if (!state.is_robot()) {
       state.health_report = message;
-      for (const std::string& name : list_unjoined_paths(message)) {
-        state.paths.register_name(name);
+      for (const std::string& entry : list_unjoined_paths(message)) {
+        state.paths.register_name(get_unjoined_path_name(entry));
       }
     }
   }

@@ -32,12 +32,16 @@ std::string sanitize_path_name(std::string_view name) {
   return result;
 }
 
+std::string_view get_unjoined_path_name(std::string_view entry) {
+  return entry.substr(entry.starts_with(kLinkDownPrefix) ? 1 : 0);
+}
+
 std::vector<std::string> list_unjoined_paths(const wire::HealthReport& report) {
   std::vector<std::string> names;
   std::istringstream lines{std::string{report.unjoined_paths.begin(), report.unjoined_paths.end()}};
   for (std::string line; names.size() < kMaxSubflows && std::getline(lines, line);) {
-    if (!line.empty()) {
-      names.push_back(sanitize_path_name(line));
+    if (const std::string_view name = get_unjoined_path_name(line); !name.empty()) {
+      names.push_back(line.substr(0, line.size() - name.size()) + sanitize_path_name(name));
     }
   }
   return names;

@@ -12,7 +12,13 @@ namespace mpdgram::connection {
 /// character and invalid sequence. A gateway shows a robot's path names in logs, JSON and
 /// terminals.
 [[nodiscard]] std::string sanitize_path_name(std::string_view name);
-/// Returns the sanitized names in `report.unjoined_paths`, at most kMaxSubflows of them.
+
+/// Precedes the name in an entry of HealthReport::unjoined_paths if that path is `link_down`.
+inline constexpr char kLinkDownPrefix = '\t';
+
+/// Returns `entry` without its kLinkDownPrefix.
+[[nodiscard]] std::string_view get_unjoined_path_name(std::string_view entry);
+/// Returns the entries of `report.unjoined_paths` with sanitized names, at most kMaxSubflows.
 [[nodiscard]] std::vector<std::string> list_unjoined_paths(const wire::HealthReport& report);
 
 }  // namespace mpdgram::connection

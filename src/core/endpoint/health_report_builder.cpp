@@ -23,10 +23,10 @@ bool lacks_subflow(const PathStatistics& path) {
          path.status == PathStatus::no_route || path.status == PathStatus::socket_error;
 }
 
-void add_unjoined_path(const std::string& name, wire::HealthReport& report) {
+void add_unjoined_path(const std::string& entry, wire::HealthReport& report) {
   auto& names = report.unjoined_paths;
-  if (names.size() + name.size() < names.capacity()) {
-    names.insert(names.end(), name.begin(), name.end());
+  if (names.size() + entry.size() < names.capacity()) {
+    names.insert(names.end(), entry.begin(), entry.end());
     names.push_back('\n');
   }
 }
@@ -37,9 +37,11 @@ void add_unjoined_paths(const ConnectionStatistics& state, const wire::HealthRep
   for (const PathStatistics& path : state.paths) {
     if (lacks_subflow(path)) {
       const std::string name = connection::sanitize_path_name(path.name);
-      add_unjoined_path(name, sample);
-      if (std::ranges::count(connection::list_unjoined_paths(previous), name) > 0) {
-        add_unjoined_path(name, report);
+      const std::string entry =
+          path.status == PathStatus::link_down ? connection::kLinkDownPrefix + name : name;
+      add_unjoined_path(entry, sample);
+      if (std::ranges::count(connection::list_unjoined_paths(previous), entry) > 0) {
+        add_unjoined_path(entry, report);
       }
     }
   }

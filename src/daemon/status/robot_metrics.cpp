@@ -69,6 +69,9 @@ std::map<std::string_view, bool> list_usable_paths(const RobotRow& row) {
   for (const std::string& name : row.peer->snapshot->removed_paths) {
     add_path(name, false);
   }
+  for (const std::string& entry : row.peer->snapshot->unjoined_paths) {
+    add_path(connection::get_unjoined_path_name(entry), false);
+  }
   return paths;
 }
 

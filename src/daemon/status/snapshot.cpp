@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "core/connection/path_name.h"
 #include "core/subflow/feature_negotiation.h"
 #include "daemon/common/logging.h"
 #include "runtime/io/clock.h"
@@ -36,7 +37,12 @@ std::vector<std::string> list_removed_paths(const PeerSnapshot& previous,
       add_if_absent(name);
     }
   };
-  std::ranges::for_each(peer.unjoined_paths, add_if_absent);
+  for (const std::string& entry : peer.unjoined_paths) {
+    // A link that is down, such as Wi-Fi out of range, is normal unless this connection used it.
+    if (!entry.starts_with(connection::kLinkDownPrefix)) {
+      add_if_absent(entry);
+    }
+  }
   std::ranges::for_each(previous.connection.paths, add_unless_replaced, &PathStatistics::name);
   std::ranges::for_each(previous.removed_paths, add_unless_replaced);
   return names;
