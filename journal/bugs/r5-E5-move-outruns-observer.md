@@ -19,6 +19,7 @@ A parked request does not count, since it may have old channels. Faster reconnec
 
 The first version counted the wait from the standby's handshake alone. A model that tested it restarted the other gateway 2.8 s into a drain: the robot waited past the drain's end, and lost 1 s of datagrams.
 The wait now also ends 1.7 s after the drain's start. If the next gateway returns later than that, an observer can still miss the time that it needs to reconnect.
+A second model hid the start of the drain in an outage, with the same loss. A robot now awaits no observer for 2 s after a silence (`RobotThatHearsOfDrainAfterOutageWaitsForNoObserver`).
 
 ## Test
 

@@ -15,7 +15,7 @@ Both rules for an unterminated last line were absolute: the update trusted any t
 
 ## Fix
 
-At a reload, an unterminated, changed entry without a role is invalid if it ends in a space, or if its name or key is an observer's. It also marks the file as truncated, unless other entries end in a space too.
+At a reload, an unterminated, changed entry without a role is invalid if it ends in a space, or if its name or key is an observer's. Only the latter marks the file as truncated: a file that is cut after a new key has the bytes of one that removes the later entries, and a revocation must not wait.
 Models that tested two earlier rules broke both: refusing every final space blocked the revocations of a generator that writes empty roles, and exempting such files let a new observer drive. The watcher keeps a last line with a whole key, unless it is a new
 operator's without a role. A new key that is cut exactly at its end has the bytes of a valid file without a final line break, so no reader can refuse only that one.
 

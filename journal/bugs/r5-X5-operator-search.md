@@ -33,3 +33,9 @@ A route that only loses packets, or is [too slow only with the robot's leg](r5-f
 ## Test
 
 `OperatorRouteTest`. The simulator cannot cut one robot off from one gateway, so the failover has only the restart's test, which takes the same branch.
+
+## What the search from a slow route still costs
+
+A model that tested it delayed only the operator's route to the robot's gateway for 3 s. The robot moved to a gateway whose own leg exceeded the lifetime, and had no commands for 8 to 12 s.
+The search stays, because without it a lasting delay stops the commands for good. The robot should compare the sums of both legs before it follows; that was not built.
+`OperatorRouteTest.DelaySpikeOfOneRouteMovesNoRobotToGatewayThatIsTooFar` is expected to fail.

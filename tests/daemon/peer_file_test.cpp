@@ -333,8 +333,8 @@ TEST_F(InvalidPeerFileTest, FileThatEndsWithinAnyLineRevokesNobody) {
 TEST_F(InvalidPeerFileTest, FileThatEndsBeforeRoleMakesNoObserverDriver) {
   const std::string entry = "x " + get_key('x');
   ASSERT_EQ(reload_file("operators", entry + " observer\n" + lines['y']), "abcdefghijklxy");
-  for (const std::string& text : {entry, entry + " ", lines['y'] + entry, lines['y'] + entry + "\t",
-                                  "z " + get_key('x'), "z " + make_public_key() + " "}) {
+  for (const std::string& text :
+       {entry, entry + " ", lines['y'] + entry, lines['y'] + entry + "\t", "z " + get_key('x')}) {
     ASSERT_EQ(reload_file("operators", text).size(), kRobots.size() + 2) << text;
     EXPECT_THAT(reloader->get_error(), HasSubstr("may end before its role"));
     EXPECT_EQ(std::ranges::count(peers, PeerRole::observer, &Peer::role), 1);
@@ -353,7 +353,7 @@ TEST_F(InvalidPeerFileTest, FileWithEmptyRolesAndWithoutFinalLineBreakApplies) {
 }
 
 TEST_F(InvalidPeerFileTest, NewEntryThatMayLackItsRoleWaitsAndBlocksNoRemoval) {
-  const std::string text = "x " + get_key('x') + " \nz " + make_public_key() + " ";
+  const std::string text = "x " + get_key('x') + "\nz " + make_public_key() + " ";
   EXPECT_EQ(reload_file("operators", text), "abcdefghijklx");
   EXPECT_THAT(reloader->get_error(), HasSubstr("may end before its role"));
   EXPECT_EQ(reload_file("operators", text + "\n"), "abcdefghijklxz");

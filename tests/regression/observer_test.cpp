@@ -70,6 +70,20 @@ event = [{at_s = 0, until_s = 6, gateway = 1, action = "drain"}, {at_s = 3, gate
   EXPECT_EQ(report.get_number("/takeovers/unplanned_resets"), 3);  // Those of the cut observer.
 }
 
+TEST(ObserverTest, RobotThatHearsOfDrainAfterOutageWaitsForNoObserver) {
+  const Report report = simulate_parts({R"(duration_s = 10
+warmup_s = 2
+robots = 3
+gateways = 2
+path = [{name = "lte", delay_ms = 10}]
+traffic = [{rate_pps = 50, size_bytes = 100}, {peer = "operator", rate_pps = 10, size_bytes = 100}]
+event = [{at_s = 0, until_s = 1, gateway = 1, action = "drain"}, {at_s = 3, gateway = 0, action = "drain"},
+         {at_s = 0, operator = "observer", gateways = [1, 2], state = "blackhole"},
+         {at_s = 3, until_s = 5.9, path = "lte", state = "blackhole"}])",
+                                        kObserver});
+  EXPECT_EQ(report.get_number("/takeovers/planned_moves"), 3);
+}
+
 TEST(ObserverTest, LosesNothingInPlannedMovesOnLinkThatReorders) {
   for (const std::string_view drivers : {"[[operator]]\nname = 'driver'\ndelay_ms = 15", ""}) {
     const Report report = simulate_parts({R"(duration_s = 5

@@ -137,6 +137,29 @@ TEST(OperatorRouteTest, DelaySpikeOfRobotsOwnLinkCausesNoMove) {
   }
 }
 
+TEST(OperatorRouteTest, DelaySpikeOfOneRouteMovesNoRobotToGatewayThatIsTooFar) {
+  const auto measure_ratio = [](std::string_view spike_keys) {
+    return simulate_parts({fmt::format("event = [{{at_s = 0, until_s = 1, gateway = 1, action = "
+                                       "'drain'}}, {}, {}, {}]",
+                                       make_link_event(0, 1, "delay_ms = 1"),
+                                       make_link_event(6, 0, spike_keys),
+                                       make_link_event(9, 0, "delay_ms = 25")),
+                           R"(duration_s = 14
+      warmup_s = 10
+      gateways = 2
+      zone = [{name = "far", gateways = [1, 2], delay_ms = 65}]
+      path = [{name = "lte", delay_ms = 20}]
+      operator = [{name = "driver", delay_ms = 25}]
+      traffic = [{direction = "down", peer = "operator", rate_pps = 30},
+                 {peer = "operator", rate_pps = 30}])"})
+        .get_number("/takeovers/commands/on_time_ratio");
+  };
+  ASSERT_EQ(measure_ratio("delay_ms = 25"), 1);
+  const double ratio = measure_ratio("delay_ms = 250");
+  expect_known_issue("A delay spike can move a takeover to a gateway that is too far",
+                     ratio >= kPromisedRatio, fmt::format("{:.3f} on time after it", ratio));
+}
+
 TEST(OperatorRouteTest, FaultsOfOwnLinksMoveNobodyWhileAnotherGatewayIsUnreachable) {
   const auto count_moves = [](std::string_view events) {
     return simulate_takeover(3, fmt::format("duration_s = 18\nevent = [{}, {}]",

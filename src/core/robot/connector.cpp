@@ -18,6 +18,8 @@ constexpr Duration kDrainExtension = 500ms;
 constexpr Duration kMinConnectionDuration = 2s;
 /// A draining gateway whose answer is this late is left without its permission.
 constexpr Duration kDrainSilenceTolerance = 30ms;
+/// A move that starts this soon after a silence may be late in its drain, so it awaits no observer.
+constexpr Duration kSilenceMemory = 2s;
 constexpr Duration kFailedGatewayDelay = 200ms;
 /// A robot that has not reconnected by this time after a reset is in an outage, not in a move.
 constexpr Duration kMaxReconnectTime = 500ms;
@@ -289,6 +291,7 @@ void Connector::change_cause(TimePoint now, SearchCause cause) {
   }
   if (std::exchange(cause_, cause) == SearchCause::silence) {
     hold_ = {};
+    silence_memory_end_ = now + kSilenceMemory;
   }
   cause_time_ = now;
   announce_failover(now);
@@ -531,8 +534,8 @@ TimePoint Connector::prepare_activation(TimePoint now, const endpoint::Session& 
   return departure_.prepare(
       now, *current, standby, latest_open_time_,
       {.is_permitted = is_move_permitted_ && !operator_locator_.is_missing_at(standby),
-       .may_await_observers =
-           !policy_.is_leaving_faulty_gateway() && !operator_locator_.needs_standby(),
+       .may_await_observers = now >= silence_memory_end_ && !policy_.is_leaving_faulty_gateway() &&
+                              !operator_locator_.needs_standby(),
        .drain_time = policy_.get_drain_time()});
 }
 

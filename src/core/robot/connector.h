@@ -113,6 +113,8 @@ class Connector {
   std::optional<ConnectionId> standby_id_;
   SearchCause cause_ = SearchCause::disconnected;
   TimePoint cause_time_;  ///< When `cause_` last changed.
+  /// Until then, a silence may have hidden the start of a drain.
+  TimePoint silence_memory_end_ = TimePoint::min();
   bool is_stopped_ = false;
   bool is_move_permitted_ = true;
   TimePoint activation_time_ = kNever;

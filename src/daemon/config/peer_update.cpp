@@ -43,12 +43,6 @@ bool has_key_fragment(const PeerLine& line) {
   return std::search_n(text.begin(), text.end(), kMinKeyFragmentSize, true, is_digit) != text.end();
 }
 
-/// A generator that writes an empty role ends the entries of all drivers with a space.
-bool ends_with_only_empty_role(std::string_view text) {
-  return text.ends_with("= ") && text.find("= \n") == std::string_view::npos &&
-         text.find("= \r") == std::string_view::npos;
-}
-
 class PeerUpdater {
  public:
   explicit PeerUpdater(const std::vector<Peer>& previous_peers) : previous_peers_(previous_peers) {
@@ -171,8 +165,7 @@ class PeerUpdater {
     const std::size_t removal_count = previous_count - listed_peers.size();
     const bool ends_within_entry =
         !split_content_lines(get_unterminated_text(*last.file->text)).empty() &&
-        (is_incomplete_peer_line(last.content.text, last.kind) || names_observer(last) ||
-         (last.kind == PeerFileKind::operators && ends_with_only_empty_role(*last.file->text)));
+        (is_incomplete_peer_line(last.content.text, last.kind) || names_observer(last));
     const std::size_t removal_limit =
         std::clamp<std::size_t>(previous_count / 4, 1, kMaxDoubtfulRemovalCount);
     const auto resembles_entry = [this](const PeerLine& line) {
