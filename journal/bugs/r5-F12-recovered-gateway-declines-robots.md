@@ -16,10 +16,11 @@ Only robots or a change of readiness changed the state of a service. The log had
 
 The log's writer states its readiness, which replaces a special case of the metrics. An offer for a fault may start a trial of a service that is ready and unused, 15 s after it last failed a robot.
 A service that is not ready gets none, so nobody moves while all disks are full or all applications absent.
+The first version asked only the first worker's writer, which does not notice a full disk while it is idle. `test_repaired_log_works_without_robots` then failed whenever its robot had another worker.
 
 ## Test
 
-`GatewayRecoveryTest`.
+`GatewayRecoveryTest`, and that test.
 
 ## Cost
 

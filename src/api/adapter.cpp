@@ -389,12 +389,7 @@ class GatewayAdapter final : public EndpointAdapter<InternalGateway, gateway::Ga
     return get_core().sample_statistics(get_time(), robot);
   }
   void set_readiness(const ChannelReadiness& readiness) override {
-    constexpr Duration kMaxReadyLogDelay = std::chrono::seconds{1};
-    Statistics host;
-    get_driver().complete_statistics(host);
-    ChannelReadiness services = readiness;
-    services.is_log_ready = host.log_error.empty() && host.log_delay < kMaxReadyLogDelay;
-    get_core().set_readiness(get_time(), services);
+    get_core().set_readiness(get_time(), readiness);
   }
   [[nodiscard]] gateway::ServiceStates get_service_states() const override {
     return get_core().get_service_states();

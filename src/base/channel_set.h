@@ -18,7 +18,7 @@ struct ChannelReadiness {
   ChannelSet ready;     ///< Those of which it is neither absent nor stalled.
   /// Those whose destination causes ICMP errors. Their datagrams may still count as forwarded.
   ChannelSet unreachable;
-  bool is_log_ready = false;  ///< The log's writer neither fails nor lags. The endpoint sets it.
+  bool is_log_ready = false;  ///< No worker's log writer fails or lags.
 };
 
 [[nodiscard]] inline ChannelSet make_channel_set(std::span<const ChannelId> channels) {

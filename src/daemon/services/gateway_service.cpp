@@ -102,9 +102,25 @@ void GatewayService::handle_readable(std::uint64_t token) {
 void GatewayService::handle_tick(TimePoint now) {
   relay_.handle_tick(now);
   ports_.flush();
-  if (worker_index_ == 0 && now >= readiness_time_) {
+  if (now >= readiness_time_) {
     readiness_time_ = now + gateway::ServiceMonitor::kReadinessInterval;
-    gateway_->set_readiness(ports_.check_readiness());
+    report_readiness();
+  }
+}
+
+// Only a writer that has had records knows that the disk fails.
+void GatewayService::report_readiness() {
+  constexpr Duration kMaxReadyLogDelay = std::chrono::seconds{1};
+  const Statistics totals = gateway_->get_sampled_totals();
+  const bool is_log_ready = totals.log_error.empty() && totals.log_delay < kMaxReadyLogDelay;
+  if (is_log_ready != is_log_ready_) {
+    is_log_ready_ = is_log_ready;
+    context_.unready_log_count += is_log_ready ? -1 : 1;
+  }
+  if (worker_index_ == 0) {
+    ChannelReadiness readiness = ports_.check_readiness();
+    readiness.is_log_ready = context_.unready_log_count == 0;
+    gateway_->set_readiness(readiness);
   }
 }
 

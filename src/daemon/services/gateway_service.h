@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <set>
@@ -27,6 +28,7 @@ struct GatewayContext {
   std::shared_ptr<ClientListener> clients;
   std::shared_ptr<CloseHistory> closes =
       std::make_shared<CloseHistory>(config.endpoint.state_directory);
+  std::atomic<int> unready_log_count = 0;  ///< Of the workers whose log fails or lags.
 };
 
 /// Connects the robots of one gateway worker to the applications and to operators.
@@ -73,6 +75,7 @@ class GatewayService final : public Service, public PeerSender {
   using SessionOrder = std::set<std::pair<std::string, PeerId>>;
 
   void process_gateway();
+  void report_readiness();
   /// These add one slice to `snapshot_`, and return true if it was the last of its kind.
   bool sample_peers(TimePoint now);
   bool sample_links();
@@ -100,6 +103,7 @@ class GatewayService final : public Service, public PeerSender {
   /// The commands that were `missed` or `refused` on the legs of drivers.
   DatagramCounters operator_commands_;
   TimePoint readiness_time_ = kDistantPast;  ///< When to report the ready channels again.
+  bool is_log_ready_ = true;
   /// The counts of removed sessions and of the relay.
   ChannelCounters other_counters_;
   PortSet ports_{*this, poller_, PortSet::Peers::many};
